@@ -8,6 +8,9 @@
 
 **Fix.** When a connection ends, the record of a refused write is removed if the peer has read the reply and is known to be the client itself.
 
-**Test.** `test_conflict_that_a_client_has_read_does_not_outlast_the_reservation` in `tests/cluster/test_shared_export_availability.py`.
+A client that left the reply unread still renewed the record. A write that arrives while the node already lacks access was aborted by nothing, so its record no
+longer fails a resend. The daemon could not tell that resend from a command that the client had held until the release. A preempted node keeps the old rule.
 
-**Cost.** None. A client that is unidentified, or leaves the reply unread, still renews the record, because it may be resending. That is an expected failure.
+**Test.** The two tests of conflicts in `tests/cluster/test_shared_export_availability.py`.
+
+**Cost.** None. An unconfirmed write from before the reservation still gives an equal one a conflict, because that may be its resend.

@@ -22,5 +22,8 @@ flag for the empty name.
 **Cost.** After a crash, or a detach or SIGTERM with a client connected, later writable exports are named `VOLUME~ID` until the socket
 file is removed. One optional field of the saved state.
 
-**Not fixed.** A proxy that ends while its connection is idle sends the same bytes as fio, and its client's reconnect the same as
-the next fio run. Only the first option would stop that client. `test_client_behind_an_ended_proxy_reaches_no_later_writable_export` shows it.
+**Two later cases.** A proxy that ends while idle sends the same bytes as fio. The daemon now [identifies its peer](resend-evidence.md), and the end of a proxy
+counts as an interruption (`test_client_behind_an_ended_proxy_reaches_no_later_writable_export`). Earlier releases did not save how connections ended, so a planned
+upgrade now assumes one too (`test_client_interrupted_before_the_upgrade_reaches_no_later_writable_export`). Both rename the next export.
+
+**Not fixed.** A proxy that the daemon cannot inspect, as from a container, still looks like fio there. Only the first option would stop its client.

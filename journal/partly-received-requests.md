@@ -12,8 +12,9 @@ A connection that an overloaded target does not read is not counted, so that a f
 **Rejected.** Pausing above the limit would let one client hold back the targets' registrations. Closing the largest request would let
 many small ones displace a registration.
 
-**Not fixed on nodes.** Closing an NBD connection fails valid IO, and 17 clients with writes of 32 MiB reach the limit in ordinary
-use. A node needs a reservation by the announced size instead. `test_partial_nbd_writes_hold_bounded_memory` is an expected failure.
+**On nodes.** Closing an NBD connection fails valid IO, and 17 clients with writes of 32 MiB reach the limit in ordinary use. So a write above 256 KiB
+reserves its announced size, and its connection waits in order until that fits in 512 MiB. While one waits, a holder that sends nothing for 5 s is closed.
+See `tests/cluster/test_node_memory_limits.py`.
 
 **Cost.** One comparison per request on a target.
 

@@ -2,33 +2,48 @@
 
 **Found by** a tester, which is a model.
 
-**Symptom.** Three cases. After an idle QEMU was killed, its successor's equal write got `EIO`. Behind `socat`, a resend replaced a newer write. So did a resend
-that followed an equal write and its resend window.
+**Symptom.** After an idle QEMU was killed, or the daemon had crashed under it, an equal write got `EIO`. Behind `socat`, for NBD or NVMe/TCP, a resend replaced a
+newer write. So did a resend that followed an equal write and its resend window.
 
-**Cause.** No protocol marks a resend. The daemon took any local reader of a socket for the client, unless it had reused a cookie, and it never learned that a
-client had exited.
+**Cause.** No protocol marks a resend. The daemon took any local reader of a socket for the client, unless it had reused a cookie. It never learned that a
+client had exited, and it assumed that every client resends soon.
 
-**Fix.** For NBD, the daemon now identifies the process at the other end. A read of the socket counts only for Linux, `qemu-io`, `qemu-img` and libnbd
-clients; any other peer [may be a proxy](nbd-server-taken-for-client.md). The records of those two tools are removed when they exit, because their requests end with them.
+**Fix.** The daemon identifies the other end. Its read of the socket and its exit count only if it can have no client of its own:
 
-Accepting QEMU's read of the socket instead was rejected: it would not cover requests in flight. The exit of an unknown peer proves nothing, because a proxy's
-client outlives it.
+- Linux's NVMe driver has a controller in sysfs with the daemon's own address. A search of `/proc` that finds no owner of the socket was rejected, because that
+  also describes a proxy in another PID namespace.
+- Any other program is judged by its descriptors, and again before each write at which their count has changed. An emulator can start an NBD server only by a
+  monitor command, so the listeners on its command line are harmless.
+- The process id is saved with the records, so an exit counts after a crash too.
 
-**Test.** `tests/cluster/test_resend_evidence.py`. It has an expected failure for each case below.
+Resend windows now apply only to Linux and QEMU. For other clients a record stays until their exit or a new attach. That would have made the errors of remote
+Linux hosts permanent, so the daemon recognizes those by the tags and generations in their command ids.
 
-**Cost.** Behind a proxy, or with another NBD client, a write that repeats one of the last 512 of a lost connection now fails if the range was read and
-overwritten. That can hit a file system behind a proxy.
+**Test.** `tests/cluster/test_resend_evidence.py`, `test_client_exit.py` and `tests/guest/test_nvme_host_identity.py`.
+
+**Cost.** Behind a proxy, a write that repeats one of the last 512 of a lost connection fails if the range was read and overwritten, now until a new attach.
+One `stat` for each write of a program that is not known by name. Six spare bits of the saved record.
+
+## Failed discards in the independent check
+
+Their share had risen from 1.8% to 4.4%. The first version of the identification trusted only QEMU and libnbd, so the check's own NBD client left 512 records
+at each loss. On a loaded machine:
+
+| Failed share of requests | NBD | NVMe/TCP | `qemu-nbd`, beside a reader |
+|---|---|---|---|
+| That version, one run | 6.9% | 1.0% | 1.1% |
+| Now, two runs | 0.6% and 1.5% | 1.4% and 0.9% | 0.8% and 2.9% |
+
+The rest are discards in flight at a crash beside a reader, or with a reply that was read after the last poll. The check's clients now also free their closed sockets:
+the daemon cannot tell a closed TCP socket from one of another network namespace, and with those 5.0% of the NVMe requests failed.
 
 ## What remains
 
 **A new write that equals an unconfirmed one of a live client.** The daemon sends the reply to A and crashes. Then come a read, B, and A. If the client lacks
 the reply, the second A is a resend, and applying it shows A, B, A. If it has the reply, the second A is new, and must be applied. The bytes are the same, and
 no wait adds any. Recording more does not help, because the crash can fall between the delivery and its record. For a reply in flight to a remote client,
-the error is the only answer that is never wrong data. The expected failure is not that case: its local QEMU has read the reply, and another process repeats the write.
+the error is the only answer that is never wrong data. For a local one, a second process could keep the sockets for a last poll by the next daemon. That was
+not built: clients would not see the crash until a new daemon starts.
 
-**A resend after an equal write and its window.** An unconfirmed A is read, and then come A, B and A. Either later A can be the resend;
-[resent-writes.md](resent-writes.md#an-equal-write-before-the-resend) has both histories. An error would be safe. It would last until the client exits
-or the export gets a new name, and until then that range could not be discarded again, nor a bitmap return to that content. It was not built.
-
-**An NVMe/TCP proxy on the same machine.** A TCP socket has no peer process to query. Searching all processes for the socket's inode could tell Linux's driver
-from a proxy, and was not tried. Ignoring the socket for all hosts would bring back [the failures of idle file systems](unconfirmed-writes-of-idle-host.md).
+**A late resend of a command whose data never arrived.** Its record matches any data, and fails a resend only after an abort. It keeps its window, because
+otherwise nobody could write that range again.

@@ -10,6 +10,10 @@
 stopped reading. That ends when the input is empty, or has been for 1 s in all between large writes. Without that total, a tester saw by reading, a steady
 writer got 500 errors after the volume had returned (`test_new_requests_do_not_share_the_timeout_of_a_backlog`).
 
+Another tester's writer never let the input run empty, and got errors for 20 s after the outage. Now a request that is read more than 1 s after the timeout gets
+the time since then as a timeout of its own, and at least 2 s once any write has succeeded (`test_steady_writer_gets_no_error_after_the_outage`). Ending the
+backlog at that success was rejected: it may come from another group.
+
 A deadline from the arrival was rejected. Writes wait in the client, where their arrival cannot be seen, and it would fail the queue of a slow but working
 volume.
 

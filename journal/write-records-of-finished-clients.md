@@ -12,5 +12,8 @@ Expiring all records by age was rejected, because a paused client can resend at 
 
 **Test.** `test_clients_that_exit_without_a_disconnect_do_not_fail_the_export` in `tests/cluster/test_shared_export_availability.py`.
 
-**Cost.** At 65,536 records, a reply that nbdkit or an NVMe proxy dropped is forgotten, and on an exclusive export that of any proxy. On a shared export,
-unidentified NBD peers still count towards the failure (`SharedExportMayNotEvictTheRecordOfAPossibleProxy`), as do all clients that end with replies unread. The mark is a spare bit of the saved record.
+**Cost.** The mark is a spare bit of the saved record.
+
+At first the limit also removed the records of possible proxies, and all that an equal write had matched. A later review showed that either lets a resend through.
+Now only a direct client's delivered records, and matched ones that can fail nothing, are removed (`ExportMayNotEvictTheRecordOfAPossibleProxy`,
+`ExportFailsInsteadOfForgettingAWrite`). The others fail the export at [a higher limit](records-of-remote-hosts.md): after 2,048 connections through a proxy with 512 writes each.

@@ -57,6 +57,25 @@ ExportSession& Connection::get_session() {
   return *session_;
 }
 
+void Connection::identify_peer(std::function<PeerProcess()> identify) {
+  get_session().set_peer_kind(PeerKind::kUnknown);
+  peer_query_.start_query(std::move(identify), [this](const std::optional<PeerProcess>& process) {
+    if (process && !is_closed()) get_session().set_peer_process(*process);
+    update_state();
+  });
+}
+
+void Connection::reserve_payload(size_t size_bytes, size_t received_bytes) {
+  if (size_bytes < PayloadBudget::kMinReservedBytes) return;
+  if (!payload_reservation_) {
+    payload_reservation_.emplace(owner_->payload_budget_, *get_export(), size_bytes,
+                                 PayloadBudget::Callbacks{[this] { return !is_paused_ && !is_closed(); },
+                                                          [this] { update_state(); }, [this] { close(); }});
+  }
+  payload_reservation_->record_progress(received_bytes);
+  if (!payload_reservation_->is_granted()) pause_receiving();
+}
+
 ExportRequest Connection::bind_request(uint64_t tag) {
   ExportRequest request(get_session(), tag);
   if (aborted_input_bytes_ > 0) request.abort_writes();
@@ -72,7 +91,8 @@ void Connection::abort_input_if_access_was_lost(size_t presented_bytes) {
 
 size_t Connection::on_receive(ByteSpan bytes) {
   abort_input_if_access_was_lost(bytes.size());
-  backlog_.record_input();
+  backlog_.record_input(session_ ? session_->get_export().get_successful_write_count() : 0);
+  if (peer_query_.is_pending()) pause_receiving();
   size_t offset = 0;
   while (!is_closed() && !is_paused_ && offset < bytes.size()) {
     if (!has_capacity()) {
@@ -94,23 +114,40 @@ size_t Connection::on_receive(ByteSpan bytes) {
 void Connection::report_timeout() {
   const size_t queue_depth = session_->get_queue_depth();
   // A client with more requests than it may have is given a second queue.
-  if (is_paused_at_limit_) backlog_.record_timeout(queue_depth - request_count_ % queue_depth);
+  if (is_paused_at_limit_)
+    backlog_.record_timeout(queue_depth - request_count_ % queue_depth,
+                            session_->get_export().get_successful_write_count());
 }
 
 void Connection::open_account(ConnectionBudget& budget) {
-  const auto get_usage = [this] {
-    return ConnectionBudget::Usage{request_bytes_, is_closed() ? 0 : stream_->get_queued_bytes()};
-  };
   const auto close_connection = [this](const Status& reason) {
     spdlog::warn("closing the connection of a client: {}", reason);
     close();
   };
-  account_.emplace(budget,
-                   ConnectionBudget::Callbacks{get_usage, [this] { update_state(); }, close_connection});
+  account_.emplace(budget, ConnectionBudget::Callbacks{[this] { return measure_usage(); },
+                                                       [this] { update_state(); }, close_connection});
+}
+
+ConnectionBudget::Usage Connection::measure_usage() {
+  const ConnectionBudget::Usage usage{request_bytes_, is_closed() ? 0 : stream_->get_queued_bytes()};
+  if (session_) {
+    size_t& buffered_bytes = session_->get_export().get_buffered_bytes();
+    buffered_bytes = buffered_bytes - export_usage_bytes_ + usage.get_total_bytes();
+    export_usage_bytes_ = usage.get_total_bytes();
+  }
+  return usage;
+}
+
+// The requests of another export can hold the whole budget for any time, if they wait for a volume's limit.
+bool Connection::is_exempt_from_budget() const {
+  if (session_) return session_->get_export().get_buffered_bytes() < kMaxIoSizeBytes;
+  const bool is_in_handshake = close_timer_.is_armed();
+  return is_in_handshake && stream_->get_queued_bytes() == 0;
 }
 
 bool Connection::has_capacity() const {
-  return (!account_ || account_->has_capacity()) && request_count_ < kMaxRequestCount &&
+  return (!account_ || account_->has_capacity() || is_exempt_from_budget()) &&
+         request_count_ < kMaxRequestCount &&
          request_bytes_ + stream_->get_queued_bytes() + deferred_input_.size() < kMaxBufferedBytes;
 }
 
@@ -211,6 +248,7 @@ Task<> ConnectionSet::run_connection(std::unique_ptr<Connection> owned_connectio
   connection.stream_->set_handler(connection);
   while (!connection.is_closed()) co_await connection.state_changes_.wait();
   co_await connection.requests_.wait_for_all();
+  connection.update_state();
   connections_.erase(position);
   removals_.notify_all();
 }

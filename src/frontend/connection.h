@@ -7,6 +7,8 @@
 
 #include "frontend/export_request.h"
 #include "frontend/input_backlog.h"
+#include "frontend/payload_budget.h"
+#include "frontend/peer_query.h"
 #include "io/connection_budget.h"
 #include "io/network.h"
 #include "io/task_scope.h"
@@ -80,7 +82,6 @@ class Connection : public StreamHandler, private ExportSession::Transport {
     if (stream_ != nullptr) stream_->send(bytes);
     sent_bytes_ += bytes.size();
   }
-  Environment& get_environment() const { return environment_; }
   // Precondition: the connection is open.
   Stream& get_stream() const { return *stream_; }
   // The parameters are those of ExportSession.
@@ -88,6 +89,11 @@ class Connection : public StreamHandler, private ExportSession::Transport {
                               uint32_t queue_depth, uint32_t client_id = 0);
   // Precondition: open_session has been called.
   ExportSession& get_session();
+  // Runs `identify` on a thread. Messages wait meanwhile, so that their records get the kind of the peer.
+  void identify_peer(std::function<PeerProcess()> identify);
+  // Call it each time a write's payload is incomplete, and release_payload() once it is complete.
+  void reserve_payload(size_t size_bytes, size_t received_bytes);
+  void release_payload() { payload_reservation_.reset(); }
   // Binds the command that handle_message is being given to that session.
   ExportRequest bind_request(uint64_t tag);
   // The client has stated that it ends the connection, so it will resend nothing.
@@ -128,6 +134,8 @@ class Connection : public StreamHandler, private ExportSession::Transport {
   bool has_client_hung_up() const override { return !is_closed() && stream_->has_peer_hung_up(); }
   void abort_input_if_access_was_lost(size_t presented_bytes);
   void open_account(ConnectionBudget& budget);
+  ConnectionBudget::Usage measure_usage();
+  bool is_exempt_from_budget() const;
   bool has_capacity() const;
   bool is_idle() const;
 
@@ -138,6 +146,7 @@ class Connection : public StreamHandler, private ExportSession::Transport {
   uint64_t sent_bytes_ = 0;
   size_t request_count_ = 0;
   size_t request_bytes_ = 0;
+  size_t export_usage_bytes_ = 0;  // Its part of Export::get_buffered_bytes().
   bool is_paused_ = false;
   bool is_paused_at_limit_ = false;
   bool is_closing_ = false;
@@ -146,7 +155,9 @@ class Connection : public StreamHandler, private ExportSession::Transport {
   std::string deferred_input_;
   InputBacklog backlog_{environment_};
   std::optional<ConnectionBudget::Account> account_;  // From ConnectionSet::add on.
+  std::optional<PayloadBudget::Reservation> payload_reservation_;
   std::optional<ExportSession> session_;
+  PeerQuery peer_query_{environment_};
   // How much of the stream's input, and of deferred_input_, arrived before the latest loss of write access.
   size_t aborted_input_bytes_ = 0;
   size_t aborted_deferred_bytes_ = 0;
@@ -196,6 +207,7 @@ class ConnectionSet {
 
   Environment& environment_;
   ConnectionBudget budget_{environment_};
+  PayloadBudget payload_budget_{environment_};
   std::list<std::unique_ptr<Connection>> connections_;
   LossCallback loss_callback_;
   WaitQueue removals_;

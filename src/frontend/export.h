@@ -55,6 +55,13 @@ class Export {
   void set_default_name_callbacks(DefaultNameCallbacks callbacks) {
     default_name_callbacks_ = std::move(callbacks);
   }
+  // The running requests and unsent replies of its connections.
+  size_t& get_buffered_bytes() { return buffered_bytes_; }
+  uint64_t get_successful_write_count() const { return successful_write_count_; }
+  // Whether its write records would fail the IO of each later export too. The next one then gets a new name.
+  bool has_blocking_records() const {
+    return has_refused_late_resend_ || writes_.get_abandoned_count() > WriteTable::kMaxAbandonedCount;
+  }
   WriteTable& get_write_table() { return writes_; }
   CancelledRequests& get_cancelled_requests() { return cancelled_requests_; }
 
@@ -118,6 +125,7 @@ class Export {
   std::optional<TimePoint> matched_record_deadline_;  // Empty once it has passed.
   uint64_t eviction_sequence_ = 0;  // WriteTable::get_abandon_sequence() at the last eviction.
   bool was_selected_as_default_ = false;
+  bool has_refused_late_resend_ = false;
   std::function<void()> failure_callback_;
   std::function<void()> resize_callback_;
   std::function<void()> device_loss_callback_;
@@ -128,6 +136,8 @@ class Export {
   CancelledRequests cancelled_requests_{environment_, *attachment_};
   Semaphore comparison_permits_{environment_, kMaxComparedBlockCount};
   uint64_t compared_block_count_ = 0;
+  uint64_t successful_write_count_ = 0;
+  size_t buffered_bytes_ = 0;
   VolumeStateQuery state_query_{environment_, *attachment_};
   IntrusiveList<AutoUnlinkHook> sessions_;
 };

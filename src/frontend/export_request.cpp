@@ -136,20 +136,24 @@ Task<Status> ExportRequest::execute_read(ByteRange range, MutableByteSpan data, 
 // G5 for a request of several steps, each of which has a timeout of its own. As in the client, the wait for a
 // volume's limit fails nothing, and a pause of the process does not count: it takes one tick.
 // Nor does a tick in which comparisons make progress, because they are much slower than the writes they
-// replace.
+// replace. A large one could take minutes.
 Task<Status> ExportRequest::limit_duration(Task<Status> task, Duration elapsed) {
   Environment& environment = export_.environment_;
   Status status;
   WaitQueue completion(environment);
   TaskScope scope(environment);
   scope.spawn(store_first_error(std::move(task), status, &completion));
-  while (!scope.is_empty()) {
+  for (TimePoint tick_time = environment.get_time(); !scope.is_empty();) {
     if (elapsed >= OperationGate::kRequestTimeout) co_return ErrorCode::kTimeout;
     const uint64_t compared_block_count = export_.compared_block_count_;
-    co_await completion.wait(environment.get_time() + kTimeoutTick);
-    if (export_.compared_block_count_ - compared_block_count >= kMinComparedBlocksPerTick) continue;
-    if (large_comparison_count_ == 0 && export_.attachment_->get_rate_limited_count() == 0)
-      elapsed += kTimeoutTick;
+    // The delays of a busy process must not add up.
+    if (environment.get_time() - tick_time >= kTimeoutTick || environment.get_time() < tick_time)
+      tick_time = environment.get_time();
+    co_await completion.wait(tick_time += kTimeoutTick);
+    if (!has_large_comparison_ &&
+        export_.compared_block_count_ - compared_block_count >= kMinComparedBlocksPerTick)
+      continue;
+    if (export_.attachment_->get_rate_limited_count() == 0) elapsed += kTimeoutTick;
   }
   co_return status;
 }
@@ -347,7 +351,7 @@ Task<Status> ExportRequest::execute_resend(const Write& write, Operation& operat
     if (!status.is_ok()) mark_originals_matched(find_originals(write), write.range);
   }
   record_write_end(**entry, operation, status);
-  session_.has_refused_late_resend_ |= is_late && (is_aborted || status.get_code() == ErrorCode::kMiscompare);
+  export_.has_refused_late_resend_ |= is_late && (is_aborted || status.get_code() == ErrorCode::kMiscompare);
   if (status.get_code() != ErrorCode::kMiscompare) co_return status;
   // A miscompare states that the original wrote nothing either.
   if (!has_visible_original) {
@@ -535,11 +539,19 @@ Result<Entry*> ExportRequest::add_record(const Write& write, uint8_t flags) {
   return entry;
 }
 
+// Nothing has aborted such a write. Its resend is like a command that its client has held until the release.
+bool ExportRequest::arrived_without_access() const {
+  const Attachment& attachment = *export_.attachment_;
+  return !may_have_written_ && export_.has_write_conflict() && !attachment.is_preempted() &&
+         access_generation_ == attachment.get_access_generation();
+}
+
 void ExportRequest::record_write_end(Entry& entry, const Operation& operation, const Status& status) {
   entry.end_sequence = export_.gate_.advance_sequence();
   may_have_written_ |= status.is_ok();
+  if (status.is_ok()) ++export_.successful_write_count_;
   export_.gate_.report_status(status);
-  if (status.get_code() == ErrorCode::kReservationConflict)
+  if (status.get_code() == ErrorCode::kReservationConflict && !arrived_without_access())
     export_.writes_.get_record(entry).flags |= WriteRecord::kAborted;
   // An operation that has left the gate has changed no data.
   if (!status.is_ok() || !operation.is_in_gate()) return;
@@ -563,7 +575,7 @@ void ExportRequest::record_read(const ByteRange& range, const Operation& operati
     }
     if (entry->session != nullptr && entry->reply_number != WriteTable::kNever) {
       // Whoever receives this read's data has received the earlier replies of its session.
-      if (entry->session == &session_) continue;
+      if (entry->session == &session_ && !session_.outlasts_clients()) continue;
       if (std::exchange(polled_session, entry->session) != entry->session) entry->session->poll_delivery();
     }
     flags |= WriteRecord::kObserved;

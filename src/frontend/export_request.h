@@ -101,6 +101,7 @@ class ExportRequest final : private WriteGuard {
   Result<WriteTable::Entry*> add_record(const Write& write, uint8_t flags);
   Result<WriteTable::Entry*> record_write_start(const Write& write, uint8_t flags,
                                                 const WriteTable::Entries& originals);
+  bool arrived_without_access() const;
   void record_write_end(WriteTable::Entry& entry, const OperationGate::Operation& operation,
                         const Status& status);
   void record_read(const ByteRange& range, const OperationGate::Operation& operation);
@@ -112,8 +113,8 @@ class ExportRequest final : private WriteGuard {
   bool is_parsed_ = false;
   std::optional<uint32_t> access_generation_;
   bool arrived_in_resend_window_ = false;
-  bool may_have_written_ = false;      // This request, or one that it repeats.
-  size_t large_comparison_count_ = 0;  // Those in progress. They suspend limit_duration().
+  bool may_have_written_ = false;  // This request, or one that it repeats.
+  bool has_large_comparison_ = false;
   WriteTable::EntryList writes_;
 };
 

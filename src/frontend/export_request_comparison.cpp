@@ -108,27 +108,25 @@ Task<Status> ExportRequest::rewrite_equal_content(const Write& write, Difference
   co_return {};
 }
 
-// A large comparison takes none: it has no timeout that would end its wait, or that of the others behind it.
+// A large comparison takes none: the others would wait for its whole timeout.
 Task<Semaphore::Permit> ExportRequest::acquire_comparison_permit(const Write& write) const {
   if (write.range.size_bytes > kMaxIoSizeBytes) co_return {};
   co_return co_await export_.comparison_permits_.acquire(
       std::min((write.range.size_bytes + kBlockSize - 1) / kBlockSize, kRewriteBatchBlockCount));
 }
 
-// Gigabytes take longer than kRequestTimeout without any stall. No step changes data, so other IO continues
-// beside such a range, and only the timeout of each step applies.
+// Gigabytes take seconds. No step changes data, so other IO continues beside such a range.
 Task<Status> ExportRequest::confirm_equal_content(const Write& write, Operation& operation,
                                                   Differences* differences) {
   const bool is_large = write.range.size_bytes > kMaxIoSizeBytes;
   if (is_large) {
     operation.leave_gate();
-    ++large_comparison_count_;
+    has_large_comparison_ = true;
   }
   const Semaphore::Permit permit = co_await acquire_comparison_permit(write);
   Status status;
   if (differences == nullptr) status = co_await compare_content(write);
   if (status.is_ok()) status = co_await rewrite_equal_content(write, differences);
-  if (is_large) --large_comparison_count_;
   co_return status;
 }
 

@@ -99,9 +99,12 @@ class ExportSession : public AutoUnlinkHook {
     return has_linux_client_ || !peer_kind_ || resends_within_window(*peer_kind_);
   }
   // It also sends NBD_CMD_DISC when it has lost its client.
-  bool is_nbd_server() const { return peer_kind_ == PeerKind::kNbdServer; }
+  bool is_nbd_server() const { return peer_kind_ == PeerKind::kNbdServer || outlasts_clients(); }
+  bool outlasts_clients() const { return peer_kind_ == PeerKind::kQemuNbd; }
   // Call it before each write.
   void update_peer_kind();
+  void update_server_clients(PeerProcess& server);
+  void abandon_answered_writes();
   void update_answered_writes();
   void release_process();
   bool may_resend_on_other_session() const;
@@ -113,6 +116,7 @@ class ExportSession : public AutoUnlinkHook {
   void record_command(uint64_t tag);
   void record_reply(uint64_t tag, WriteTable::EntryList& writes);
   void confirm_replies(uint64_t last_reply_number);
+  void mark_delivered_replies(uint64_t last_reply_number);
   void record_reply_ends();
   WriteTable::Entries list_delivered_writes();
   void schedule_poll();
@@ -139,7 +143,6 @@ class ExportSession : public AutoUnlinkHook {
   std::optional<PeerProcess> peer_process_;
   int process_id_ = 0;  // For WriteTable::Entry.
   bool has_linux_client_ = false;
-  bool has_refused_late_resend_ = false;
   // By a hash of the tag. A collision only delays a confirmation.
   std::vector<Reply> last_replies_{size_t{1} << kReplyIndexBits};
   bool has_unpolled_discard_ = false;

@@ -1,6 +1,8 @@
 #pragma once
 
-#include "io/environment.h"
+#include <algorithm>
+
+#include "frontend/operation_gate.h"
 
 namespace twinblock {
 
@@ -11,25 +13,33 @@ class InputBacklog {
  public:
   explicit InputBacklog(Environment& environment) : environment_(environment) {}
 
-  bool is_expiring() const { return remaining_count_ > 0; }
-  // Of the next request.
-  Duration get_wait_time() const { return is_expiring() ? wait_time_ : Duration(); }
+  bool is_expiring() const { return get_wait_time() > 0s; }
+  // Of the next request. It falls from decay_time_ on, because the volume may have returned.
+  Duration get_wait_time() const {
+    if (remaining_count_ == 0) return {};
+    return std::clamp<Duration>(wait_time_ - (environment_.get_time() - decay_time_), 0s, wait_time_);
+  }
 
   void record_pause() {
     if (!is_expiring()) pause_time_ = environment_.get_time();
   }
   // Precondition: the connection has not read since record_pause().
-  void record_timeout(size_t max_unread_count) {
+  void record_timeout(size_t max_unread_count, uint64_t successful_write_count) {
     if (!is_expiring()) {
       remaining_count_ = max_unread_count;
       total_send_delay_ = 0s;
+      decay_time_ = environment_.get_time() + kDecayDelay;
+      successful_write_count_ = successful_write_count;
     }
-    wait_time_ = environment_.get_time() - pause_time_;
+    wait_time_ =
+        std::clamp<Duration>(environment_.get_time() - pause_time_, 0s, OperationGate::kRequestTimeout);
   }
   void record_request() {
     if (is_expiring()) --remaining_count_;
   }
-  void record_input() {
+  void record_input(uint64_t successful_write_count) {
+    if (remaining_count_ > 0 && successful_write_count != successful_write_count_)
+      decay_time_ = std::min(decay_time_, environment_.get_time() - kMinTimeoutAfterSuccess);
     if (!end_timer_.is_armed()) return;
     end_timer_.cancel();
     total_send_delay_ += environment_.get_time() - empty_input_time_;
@@ -47,8 +57,13 @@ class InputBacklog {
   static constexpr Duration kMaxSendDelay = 100ms;
   // Beyond it the client is sending new requests, and the volume may have returned.
   static constexpr Duration kMaxTotalSendDelay = 1s;
+  static constexpr Duration kDecayDelay = 1s;
+  // The write that has succeeded may have gone to another group.
+  static constexpr Duration kMinTimeoutAfterSuccess = 2s;
 
   Environment& environment_;
+  TimePoint decay_time_;
+  uint64_t successful_write_count_ = 0;  // Of the export, at the first timeout.
   TimePoint pause_time_;
   TimePoint empty_input_time_;
   Duration total_send_delay_{};

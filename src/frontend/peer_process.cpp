@@ -7,14 +7,21 @@
 #include <filesystem>
 #include <fstream>
 #include <map>
-#include <thread>
+#include <utility>
 
 #include "frontend/process_channels.h"
+#include "platform/uring/socket_delivery.h"
 
 namespace twinblock {
 namespace {
 
 constexpr int kFirstVncPort = 5900;
+
+std::string read_program_name(int process_id, std::error_code& error) {
+  const std::string name =
+      std::filesystem::read_symlink(fmt::format("/proc/{}/exe", process_id), error).filename();
+  return name.substr(0, name.find_first_of(". "));  // As in "nc.openbsd" and "fio (deleted)".
+}
 
 ProcessImage read_image(int process_id) {
   ProcessImage image;
@@ -26,11 +33,9 @@ ProcessImage read_image(int process_id) {
   return image;
 }
 
-// Such a qemu-nbd has one client, the kernel, which fails its requests when that process ends.
-bool serves_local_device(const ProcessImage& image) {
-  return std::ranges::any_of(image.arguments, [](const std::string& argument) {
-    return argument.starts_with("-c") || argument.starts_with("--connect");
-  });
+bool has_option(const ProcessImage& image, std::string_view name) {
+  return std::ranges::any_of(image.arguments,
+                             [&](const std::string& argument) { return argument.starts_with(name); });
 }
 
 // An emulator starts an NBD server only by a monitor command, so such a listener belongs to something else.
@@ -55,49 +60,45 @@ bool is_on_command_line(const ProcessImage& image, const ProcessChannel& listene
 
 }  // namespace
 
-std::future<ProcessImage> start_image_read(int process_id) {
-  // The future of std::async would wait for the thread when it is destroyed.
-  const auto image = std::make_shared<std::promise<ProcessImage>>();
-  std::future<ProcessImage> result = image->get_future();
-  try {
-    std::thread([image, process_id] { image->set_value(read_image(process_id)); }).detach();
-  } catch (const std::system_error&) {
-    image->set_value({});
-  }
-  return result;
+std::optional<PeerKind> find_kind_by_name(int process_id) {
+  // The proxies among these can work without a socket for their client.
+  static const std::map<std::string_view, PeerKind> kKindsByProgram = {{"fio", PeerKind::kDirectClient},
+                                                                       {"nbd-client", PeerKind::kLinux},
+                                                                       {"nbdcopy", PeerKind::kDirectClient},
+                                                                       {"nbdkit", PeerKind::kNbdServer},
+                                                                       {"nc", PeerKind::kProxy},
+                                                                       {"ncat", PeerKind::kProxy},
+                                                                       {"qemu-img", PeerKind::kQemuClient},
+                                                                       {"qemu-io", PeerKind::kQemuClient},
+
+                                                                       {"socat", PeerKind::kProxy}};
+  if (process_id == 0) return PeerKind::kUnknown;
+  if (process_id == getpid()) return PeerKind::kLinux;  // The socket pair of an nbd-device.
+  std::error_code error;
+  const auto found = kKindsByProgram.find(read_program_name(process_id, error));
+  if (error == std::errc::no_such_file_or_directory) return PeerKind::kExited;
+  return found == kKindsByProgram.end() ? std::nullopt : std::optional(found->second);
 }
 
-PeerProcess::PeerProcess(int process_id, ProcessImage image, uint64_t tcp_inode)
-    : process_id_(process_id), image_(std::move(image)), tcp_inode_(tcp_inode), kind_(identify_program()) {
-  descriptor_count_.reset();  // A proxy may get its client only after it has connected here.
+PeerProcess::PeerProcess(int process_id, uint64_t tcp_inode)
+    : process_id_(process_id), tcp_inode_(tcp_inode), kind_(identify_program()) {
+  // A Unix socket that has not been accepted yet has no peer. An NVMe host has had time for that.
+  if (tcp_inode == 0) descriptor_count_.reset();
 }
 
 PeerKind PeerProcess::identify_program() {
-  // The proxies among these can work without a socket for their client.
-  static const std::map<std::string_view, PeerKind> kKindsByProgram = {
-      {"fio", PeerKind::kDirectClient},
-      {"nbd-client", PeerKind::kLinux},
-      {"nbdcopy", PeerKind::kDirectClient},
-      {"nbdkit", PeerKind::kNbdServer},
-      {"nc", PeerKind::kProxy},
-      {"ncat", PeerKind::kProxy},
-      {"qemu-img", PeerKind::kQemuClient},
-      {"qemu-io", PeerKind::kQemuClient},
-
-      {"qemu-storage-daemon", PeerKind::kQemuServer},
-      {"socat", PeerKind::kProxy}};
-  if (process_id_ == 0) return PeerKind::kUnknown;
-  if (process_id_ == getpid()) return PeerKind::kLinux;  // The socket pair of an nbd-device.
+  if (const std::optional<PeerKind> kind = find_kind_by_name(process_id_)) return *kind;
   std::error_code error;
-  std::string name =
-      std::filesystem::read_symlink(fmt::format("/proc/{}/exe", process_id_), error).filename();
-  if (error == std::errc::no_such_file_or_directory) return PeerKind::kExited;
-  name = name.substr(0, name.find_first_of(". "));  // As in "nc.openbsd" and "fio (deleted)".
-  if (name == "qemu-nbd") {
+  const std::string name = read_program_name(process_id_, error);
+  image_ = read_image(process_id_);
+  if (name == "qemu-nbd" || name == "qemu-storage-daemon") {
     program_ = Program::kQemuNbd;
-    return serves_local_device(image_) ? PeerKind::kQemuClient : PeerKind::kQemuServer;
+    if (name != "qemu-nbd")
+      return has_option(image_, "--nbd-server") ? PeerKind::kQemuNbd : PeerKind::kQemuServer;
+    // Its client is then the kernel, which fails its requests when this process ends.
+    const bool has_device = has_option(image_, "-c") || has_option(image_, "--connect");
+    return has_device ? PeerKind::kQemuClient : PeerKind::kQemuNbd;
   }
-  if (const auto found = kKindsByProgram.find(name); found != kKindsByProgram.end()) return found->second;
   if (name.starts_with("qemu-system-") || name == "qemu-kvm") {
     program_ = Program::kEmulator;
   } else {
@@ -109,6 +110,14 @@ PeerKind PeerProcess::identify_program() {
 std::optional<PeerKind> PeerProcess::inspect_channels() {
   using Kind = ProcessChannel::Kind;
   const size_t descriptor_count = count_descriptors(process_id_);
+  // The kernel takes milliseconds to list its TCP sockets.
+  if (program_ == Program::kEmulator) {
+    const std::set<uint64_t> previous_inodes = std::exchange(socket_inodes_, list_socket_inodes(process_id_));
+    if (!socket_inodes_.empty() && std::ranges::includes(previous_inodes, socket_inodes_)) {
+      descriptor_count_ = descriptor_count;
+      return PeerKind::kQemuClient;
+    }
+  }
   const std::optional<std::vector<ProcessChannel>> channels = list_channels(process_id_, tcp_inode_);
   if (!channels) return std::nullopt;
   descriptor_count_ = descriptor_count;
@@ -131,6 +140,27 @@ bool PeerProcess::update_kind() {
   const std::optional<PeerKind> kind = inspect_channels();
   if (kind && (ends_with_process(kind_) || !ends_with_process(*kind))) kind_ = *kind;
   return kind.has_value();
+}
+
+int PeerProcess::find_only_client() const {
+  const auto is_known_client = [](int process_id) {
+    return ends_with_process(find_kind_by_name(process_id).value_or(PeerKind::kUnknown));
+  };
+  std::set<int> owner_ids;
+  for (const ProcessChannel& channel :
+       list_channels(process_id_, 0).value_or(std::vector<ProcessChannel>())) {
+    if (channel.kind != ProcessChannel::Kind::kConnection) continue;
+    const uint64_t inode = channel.unix_inode == 0 ? 0 : find_unix_peer_inode(channel.unix_inode).value_or(0);
+    owner_ids.insert(inode == 0 ? 0 : find_socket_owner(inode, is_known_client));
+    if (owner_ids.size() > 1 || owner_ids.contains(0)) return 0;
+  }
+  return owner_ids.empty() ? 0 : *owner_ids.begin();
+}
+
+bool PeerProcess::update_clients() {
+  const std::set<uint64_t> previous_inodes = std::exchange(socket_inodes_, list_socket_inodes(process_id_));
+  if (socket_inodes_ != previous_inodes) client_id_ = find_only_client();
+  return !std::ranges::includes(socket_inodes_, previous_inodes);
 }
 
 }  // namespace twinblock

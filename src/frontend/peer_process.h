@@ -2,8 +2,8 @@
 #pragma once
 
 #include <cstdint>
-#include <future>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -16,7 +16,8 @@ enum class PeerKind : uint8_t {
   kQemuClient,    // QEMU without an NBD server.
   kDirectClient,  // Another program that cannot have a client of its own.
   kNbdClient,     // Any other program that uses libnbd and accepts no connections.
-  kQemuServer,    // QEMU with an NBD server, or with a listening socket that may be one.
+  kQemuNbd,       // QEMU that was started as an NBD server. It keeps its connection when it loses a client.
+  kQemuServer,    // QEMU that may have started an NBD server by a monitor command.
   kNbdServer,     // It uses libnbd for its own clients.
   kProxy,         // Another program with a listening socket, or a connection that may be a client's.
 };
@@ -30,10 +31,12 @@ constexpr bool is_final_reader(PeerKind kind) {
   return ends_with_process(kind) || kind == PeerKind::kLinux || kind == PeerKind::kNbdClient;
 }
 constexpr bool resends_within_window(PeerKind kind) {
-  return kind == PeerKind::kLinux || kind == PeerKind::kQemuClient || kind == PeerKind::kQemuServer;
+  return kind == PeerKind::kLinux || kind == PeerKind::kQemuClient || kind == PeerKind::kQemuNbd ||
+         kind == PeerKind::kQemuServer;
 }
 constexpr bool has_own_clients(PeerKind kind) {
-  return kind == PeerKind::kQemuServer || kind == PeerKind::kNbdServer || kind == PeerKind::kProxy;
+  return kind == PeerKind::kQemuNbd || kind == PeerKind::kQemuServer || kind == PeerKind::kNbdServer ||
+         kind == PeerKind::kProxy;
 }
 
 // What only the address space of a process tells.
@@ -42,22 +45,26 @@ struct ProcessImage {
   bool uses_libnbd = false;
 };
 
-// Reads it on a new thread: that takes a lock which the process may hold while it waits for IO, even for this
-// daemon's. The result is empty if the thread cannot start.
-std::future<ProcessImage> start_image_read(int process_id);
+// Returns nothing unless the name of the program decides. It never waits for the process.
+std::optional<PeerKind> find_kind_by_name(int process_id);
 
 class PeerProcess {
  public:
-  // `process_id` is 0 if it is unknown. `tcp_inode` is that of the peer's end of a TCP connection.
-  PeerProcess(int process_id, ProcessImage image, uint64_t tcp_inode = 0);
+  // `process_id` is 0 if it is unknown. `tcp_inode` is that of the peer's end of a TCP connection. It
+  // can wait for the process, so use PeerQuery.
+  explicit PeerProcess(int process_id, uint64_t tcp_inode = 0);
+  // For a result of find_kind_by_name().
+  PeerProcess(int process_id, PeerKind kind) : process_id_(process_id), kind_(kind) {}
 
-  // Whether its kind depends on `image`. An empty one gives the least trust.
-  bool needs_image() const { return program_ != Program::kNone; }
   int get_id() const { return process_id_; }
   PeerKind get_kind() const { return kind_; }
   // A client can become a server at any time, and then counts as one for good. Returns false if the process
   // is exiting or cannot be inspected any more.
   bool update_kind();
+  // For a server. Returns whether it has closed a socket since the last call.
+  bool update_clients();
+  // Its only client at that call, if the requests of that one end with its process. Otherwise 0.
+  int get_client_id() const { return client_id_; }
 
  private:
   // The programs whose kind does not follow from their name.
@@ -65,12 +72,15 @@ class PeerProcess {
 
   PeerKind identify_program();
   std::optional<PeerKind> inspect_channels();
+  int find_only_client() const;
 
   int process_id_;
   ProcessImage image_;
-  uint64_t tcp_inode_;
+  uint64_t tcp_inode_ = 0;
   Program program_ = Program::kNone;
   std::optional<size_t> descriptor_count_;  // At the last inspection.
+  std::set<uint64_t> socket_inodes_;
+  int client_id_ = 0;
   PeerKind kind_;
 };
 

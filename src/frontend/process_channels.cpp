@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <atomic>
 #include <filesystem>
 #include <fstream>
 #include <iterator>
@@ -18,9 +19,6 @@
 
 namespace twinblock {
 namespace {
-
-// The search runs on the event loop, and takes about 2 us for each.
-constexpr size_t kMaxSearchedDescriptorCount = 20'000;
 
 struct OpenFile {
   int descriptor = 0;
@@ -106,7 +104,7 @@ class ChannelFinder {
       const bool is_listening = columns[3] == "00010000";
       return ProcessChannel{
           is_listening ? ProcessChannel::Kind::kListener : ProcessChannel::Kind::kConnection, file.descriptor,
-          columns[7]};
+          columns[7], 0, file.inode};
     }
     const std::optional<uint64_t> peer_inode = find_unix_peer_inode(file.inode);
     if (peer_inode && (*peer_inode == 0 || contains_socket(files_, *peer_inode) ||
@@ -154,6 +152,14 @@ size_t count_descriptors(int process_id) {
              : list_numbered_entries(directory).size();
 }
 
+std::set<uint64_t> list_socket_inodes(int process_id) {
+  std::set<uint64_t> inodes;
+  for (const OpenFile& file : list_open_files(process_id)) {
+    if (file.type == S_IFSOCK) inodes.insert(file.inode);
+  }
+  return inodes;
+}
+
 std::optional<std::vector<ProcessChannel>> list_channels(int process_id, uint64_t tcp_inode) {
   const std::vector<OpenFile> files = list_open_files(process_id);
   if (files.empty()) return std::nullopt;
@@ -168,13 +174,14 @@ std::optional<std::vector<ProcessChannel>> list_channels(int process_id, uint64_
   return channels;
 }
 
-int find_socket_owner(uint64_t inode) {
-  size_t searched_count = 0;
-  for (const int process_id : list_numbered_entries("/proc")) {
-    const size_t descriptor_count = count_descriptors(process_id);
-    if (descriptor_count == 0 || searched_count + descriptor_count > kMaxSearchedDescriptorCount) continue;
-    searched_count += descriptor_count;
-    if (contains_socket(list_open_files(process_id), inode)) return process_id;
+int find_socket_owner(uint64_t inode, bool (*is_candidate)(int process_id)) {
+  // The next connection is likely to have the same owner.
+  static std::atomic<int> last_owner_id;
+  std::vector<int> process_ids = list_numbered_entries("/proc");
+  process_ids.insert(process_ids.begin(), last_owner_id);
+  for (const int process_id : process_ids) {
+    if (is_candidate(process_id) && contains_socket(list_open_files(process_id), inode))
+      return last_owner_id = process_id;
   }
   return 0;
 }

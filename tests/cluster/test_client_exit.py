@@ -1,4 +1,4 @@
-"""The write records of a client end with its process, unless it may have had a client of its own (rule F5)."""
+"""The write records of a client end with its process, unless it may be a proxy (rule F5)."""
 
 import errno
 import json
@@ -9,12 +9,18 @@ import sys
 
 import pytest
 
+from frontend_support import Daemon
 from harness.machine import REPOSITORY_DIRECTORY, wait_until
 from nvme_queue_support import connect_queues, serve_nvme
 from pipelined_nbd_support import OLD_BLOCK, PipelinedNbdClient, abandon_write
-from test_resend_evidence import daemon, read_and_overwrite  # noqa: F401
+from resend_support import read_and_overwrite
 
-# ruff: noqa: F811
+
+@pytest.fixture
+def daemon(cluster):
+    daemon = Daemon(cluster)
+    daemon.attach(cluster.create_volume("volume"))
+    return daemon
 
 
 def start_program(cluster, *statements):

@@ -12,7 +12,7 @@ from harness.known_issue import expect_defect, known_issue
 from harness.machine import wait_until
 from nvme_queue_support import NvmeQueue, connect_queues, serve_nvme
 from pipelined_nbd_support import BLOCK_SIZE, DISCONNECT, MIB, NEW_BLOCK, OLD_BLOCK, READ, PipelinedNbdClient
-from test_resend_evidence import start_proxy
+from resend_support import start_proxy
 
 
 @pytest.fixture

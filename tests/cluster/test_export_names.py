@@ -1,15 +1,17 @@
 """Which later export an NBD client reaches when it reconnects by its old export name (rule F3)."""
 
 import contextlib
+import shutil
 
 import nbd
 import pytest
 
 from frontend_support import Daemon, connect_nbd, make_fio_command, run_program
+from harness.known_issue import expect_defect, known_issue
 from harness.machine import TWINBLOCK, wait_until
 from operations_support import assert_refused
 from pipelined_nbd_support import PipelinedNbdClient
-from test_resend_evidence import start_nbd_server, start_proxy
+from resend_support import start_nbd_server, start_proxy
 
 BLOCK = b"x" * 4096
 
@@ -153,3 +155,18 @@ def test_client_behind_an_ended_proxy_reaches_no_later_writable_export(cluster, 
         connect_nbd(daemon.get_uri("volume")).pwrite(bytes(len(BLOCK)), 0)
     data = connect_nbd(daemon.get_uri(new_name)).pread(len(BLOCK), 0)
     assert data == BLOCK
+
+
+@known_issue("a proxy that is not recognized as one, and ends while idle, counts as a client that has exited")
+def test_client_behind_an_unrecognized_proxy_reaches_no_later_writable_export(cluster, daemon):
+    daemon.attach("volume")
+    proxy_path = shutil.copy(shutil.which("socat"), cluster.work_directory / "relay")
+    path = cluster.work_directory / "proxy.sock"
+    address = f"EXEC:{proxy_path} - {daemon.socket_path},pipes"
+    proxy = start_proxy(cluster, f"UNIX-LISTEN:{path}", address)
+    PipelinedNbdClient(path).read_bytes()
+    wait_until(lambda: "exiting with status" in proxy.stderr_path.read_text(), "the end of the proxy")
+    daemon.run("detach", "volume")
+    new_name = daemon.attach("volume")["nbd_export"]
+    with expect_defect():
+        assert new_name != "volume"

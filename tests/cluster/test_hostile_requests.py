@@ -1,16 +1,14 @@
 """The time and memory that one peer's requests can take from a server are bounded."""
 
-import contextlib
 import socket
 import struct
 import tomllib
 
 import pytest
 
-from harness.known_issue import expect_defect, known_issue
 from harness.machine import IS_SANITIZED, get_memory_mib
 from operations_support import ApiClient, create_tls_context, issue_credential, wait_for_audit_entry
-from pipelined_nbd_support import MIB, WRITE, PipelinedNbdClient
+from pipelined_nbd_support import MIB
 
 # The limit of 512 MiB, and room for the growth of the buffers.
 MAX_PARTIAL_REQUEST_MIB = 900
@@ -49,15 +47,3 @@ def test_partial_control_messages_hold_bounded_memory(cluster, exit_stack):
         connection.sendall(struct.pack("<I", 32 * MIB) + bytes(30 * MIB))
     assert get_memory_mib(cluster.get_pid("manager-1"), "VmHWM") - initial_mib < MAX_PARTIAL_REQUEST_MIB
     cluster.create_volume("data")
-
-
-@known_issue("partly received NBD writes are outside the memory limits of a node")
-def test_partial_nbd_writes_hold_bounded_memory(cluster, exit_stack):
-    server = cluster.serve(cluster.create_volume("volume"))
-    initial_mib = get_memory_mib(server.pid)
-    for client in [PipelinedNbdClient(server.socket_path) for _ in range(40)]:
-        exit_stack.enter_context(client.socket).settimeout(5)
-        with contextlib.suppress(OSError):  # A server may pause or close the connection.
-            client.send_request(WRITE, 0, 32 * MIB, bytes(30 * MIB))
-    with expect_defect():
-        assert get_memory_mib(server.pid, "VmHWM") - initial_mib < MAX_PARTIAL_REQUEST_MIB

@@ -2,12 +2,12 @@
 
 import errno
 import select
+import struct
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness.known_issue import expect_defect, known_issue
 from pipelined_nbd_support import (
     BLOCK_SIZE,
     MIB,
@@ -75,6 +75,27 @@ def test_new_requests_do_not_share_the_timeout_of_a_backlog(cluster, server):
     assert error_count < 100
 
 
+def test_steady_writer_gets_no_error_after_the_outage(cluster, server):
+    client, data = PipelinedNbdClient(server.socket_path), bytes(32 * MIB)
+
+    def send_write_and_next_header():
+        client.socket.sendall(data + struct.pack(">IHH8xQI", 0x25609513, 0, WRITE, 0, len(data)))
+
+    pause_targets(cluster)
+    client.send_request(WRITE, 0, len(data))
+    for _ in range(3):
+        send_write_and_next_header()
+    assert [client.receive_reply()[0] for _ in range(3)] == [errno.EIO] * 3
+    cluster.resume(*cluster.list_process_ids("target"))
+    cluster.wait_until_healthy()
+    error_numbers = []
+    while 0 not in error_numbers:
+        assert len(error_numbers) < 4  # The timeout doubles with each.
+        assert PipelinedNbdClient(server.socket_path).write_bytes(OLD_BLOCK, len(data)) == 0
+        send_write_and_next_header()
+        error_numbers.append(client.receive_reply()[0])
+
+
 def test_limit_that_is_not_reached_leaves_the_timeout_behind_a_resend(cluster):
     cluster.run("volume", "update", cluster.create_volume("volume"), iops_limit=1000000)
     server = cluster.serve("volume")
@@ -122,11 +143,6 @@ def test_large_resent_discard_of_the_only_node_ends_within_the_timeout(start_clu
     assert client.receive_reply()[0] == 0
 
 
-@known_issue(
-    "beside another node, a resend of gigabytes is compared block by block for more than 10 s",
-    is_strict=False,
-)
 def test_large_resent_discard_beside_another_node_ends_within_the_timeout(start_cluster):
     client = resend_large_discards(start_cluster, 2)
-    with expect_defect():
-        assert has_reply(client, 10)
+    assert has_reply(client, MAX_STALL_SECONDS)

@@ -14,6 +14,7 @@ from harness.machine import TWINBLOCK, wait_until
 from harness.releases import all_releases
 from nvme_queue_support import connect_queues, serve_nvme
 from pipelined_nbd_support import BLOCK_SIZE, MIB, NEW_BLOCK, OLD_BLOCK, PipelinedNbdClient, abandon_write
+from resend_support import read_and_overwrite, start_nbd_server, start_proxy
 from test_upgrade import install_binary
 
 
@@ -22,19 +23,6 @@ def daemon(cluster):
     daemon = Daemon(cluster)
     daemon.attach(cluster.create_volume("volume"))
     return daemon
-
-
-def read_and_overwrite(server):
-    client = PipelinedNbdClient(server.socket_path)
-    assert client.read_bytes() == OLD_BLOCK
-    assert client.write_bytes(NEW_BLOCK) == 0
-    return client
-
-
-def start_proxy(cluster, listen_address, server_address):
-    proxy = cluster.spawn("proxy", ["socat", "-d", "-d", listen_address, server_address])
-    wait_until(lambda: "listening on" in proxy.stderr_path.read_text(), "the proxy")
-    return proxy
 
 
 def make_qemu_command(daemon, *commands):
@@ -123,28 +111,6 @@ def test_proxy_from_before_an_upgrade_confirms_nothing(cluster, release_director
     check_resend_behind_socat(cluster, daemon, upgrades_daemon=True)
 
 
-def start_nbd_server(cluster, daemon, program):
-    """The process serves the daemon's export on its own `socket_path`."""
-    path = cluster.work_directory / "server.sock"
-    image = f"driver=nbd,server.type=unix,server.path={daemon.socket_path},export=volume"
-    arguments = {
-        "nbdkit": ["-f", "-U", path, "nbd", f"socket={daemon.socket_path}", "export=volume"],
-        "qemu-nbd": ["--persistent", "--socket", path, "--export-name", "volume", "--image-opts", image],
-        "qemu-storage-daemon": [
-            f"--blockdev={image},node-name=volume",
-            f"--nbd-server=addr.type=unix,addr.path={path}",
-            "--export=type=nbd,id=export,node-name=volume,writable=on",
-        ],
-    }[program]
-    # Each writes this file when it is ready.
-    pid_path = cluster.work_directory / "server.pid"
-    pid_option = "--pidfile" if program == "qemu-storage-daemon" else "--pid-file"
-    server = cluster.spawn(program, [program, pid_option, pid_path, *arguments])
-    wait_until(pid_path.exists, program)
-    server.socket_path = path
-    return server
-
-
 @pytest.mark.parametrize("program", ["nbdkit", "qemu-nbd", "qemu-storage-daemon"])
 def test_end_of_an_nbd_server_confirms_nothing(cluster, daemon, program):
     server = start_nbd_server(cluster, daemon, program)
@@ -171,11 +137,39 @@ def test_libnbd_program_with_a_listening_socket_confirms_nothing(cluster, daemon
     assert read_and_overwrite(daemon).write_bytes(OLD_BLOCK) == errno.EIO
 
 
-@known_issue("an NBD server that keeps its connection hides the loss of its client's")
-def test_resend_through_a_running_qemu_nbd_does_not_replace_a_newer_write(cluster, daemon):
-    server = start_nbd_server(cluster, daemon, "qemu-nbd")
+@pytest.mark.parametrize("is_stopped", [False, True])
+@pytest.mark.parametrize("program", ["qemu-nbd", "qemu-storage-daemon"])
+def test_resend_through_a_qemu_server_does_not_replace_a_newer_write(cluster, daemon, program, is_stopped):
+    server = start_nbd_server(cluster, daemon, program)
     abandon_write(server.socket_path, OLD_BLOCK)
-    client = read_and_overwrite(daemon)
+    if is_stopped:
+        server.terminate()  # It flushes with the cookie of the write, and sends NBD_CMD_DISC.
+        server = start_nbd_server(cluster, daemon, program)
+    client = read_and_overwrite(server)
+    assert client.write_bytes(OLD_BLOCK) == errno.EIO
+    assert client.read_bytes() == NEW_BLOCK
+
+
+def test_successive_local_clients_of_a_qemu_nbd_can_restore_earlier_data(cluster, daemon):
+    server = start_nbd_server(cluster, daemon, "qemu-nbd")
+    command = ["qemu-io", "-f", "raw", f"nbd+unix:///volume?socket={server.socket_path}", "-c", "read 0 4k"]
+    for pattern in (1, 2, 1):
+        subprocess.run([*command, "-c", f"write -P {pattern} 0 4k"], check=True)
+    server.terminate()
+    daemon.run("detach", "volume")
+    assert daemon.attach("volume")["nbd_export"] == "volume"
+
+
+@known_issue("an NBD server that keeps its connection hides a resend after 512 requests of its other clients")
+def test_resend_through_a_busy_qemu_server_does_not_replace_a_newer_write(cluster, daemon):
+    server = start_nbd_server(cluster, daemon, "qemu-storage-daemon")
+    resender = PipelinedNbdClient(server.socket_path)
+    resender.send_write(OLD_BLOCK)
+    resender.wait_for_unread_replies()
+    client = read_and_overwrite(server)
+    for _ in range(512):
+        client.read_bytes()
+    resender.close()
     PipelinedNbdClient(server.socket_path).write_bytes(OLD_BLOCK)
     data = client.read_bytes()
     with expect_defect():
@@ -227,3 +221,17 @@ def test_late_resend_does_not_replace_a_newer_write(daemon):
         time.sleep(0.01)
     assert resender.write_bytes(OLD_BLOCK) == errno.EIO
     assert client.read_bytes() == NEW_BLOCK
+
+
+def test_new_attach_ends_the_refusals_of_a_record_that_does_not_expire(cluster):
+    daemon = Daemon(cluster)
+    daemon.attach(cluster.create_volume("volume"), mode="shared")
+    # With that socket, this process may have a client of its own.
+    with socket.socket(type=socket.SOCK_DGRAM):
+        connect_nbd(daemon.get_uri("volume")).pwrite(OLD_BLOCK, 0)
+    client = read_and_overwrite(daemon)
+    assert client.write_bytes(OLD_BLOCK) == errno.EIO
+    client.close()
+    daemon.run("detach", "volume")
+    export_name = daemon.attach("volume", mode="shared")["nbd_export"]
+    assert PipelinedNbdClient(daemon.socket_path, export_name).write_bytes(OLD_BLOCK) == 0

@@ -13,9 +13,10 @@ from pipelined_nbd_support import MIB, WRITE, PipelinedNbdClient
     os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") < 24 << 30, reason="needs 5 GiB of memory"
 )
 def test_planned_restart_keeps_over_2_gib_of_partly_received_writes(cluster):
-    daemon = Daemon(cluster)
-    daemon.attach(cluster.create_volume("volume"))
-    clients = [PipelinedNbdClient(daemon.socket_path) for _ in range(67)]
+    # The daemon reads one such write for each export, whatever their total.
+    names = [cluster.create_volume(f"volume-{index}", "32M") for index in range(67)]
+    daemon = Daemon(cluster, extra_arguments=names)
+    clients = [PipelinedNbdClient(daemon.socket_path, name) for name in names]
     for index, client in enumerate(clients):
         client.send_request(WRITE, 0, 32 * MIB, bytes([index]) * 31 * MIB)
     daemon.run("daemon", "restart")

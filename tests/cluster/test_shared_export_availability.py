@@ -9,7 +9,6 @@ from queue import SimpleQueue
 
 import pytest
 
-from harness.known_issue import expect_defect, known_issue
 from nvme_queue_support import connect_queues, serve_nvme
 from pipelined_nbd_support import (
     BLOCK_SIZE,
@@ -121,12 +120,9 @@ def test_conflict_that_a_client_has_read_does_not_outlast_the_reservation(cluste
     subprocess.run(command, check=True)
 
 
-@known_issue("a client that leaves its conflict unread gets it again after the release")
 def test_unread_conflict_does_not_outlast_the_reservation(cluster):
     server = cluster.serve(cluster.create_volume("volume"), node="other", mode="shared")
     with hold_reservation(cluster):
         abandon_write(server.socket_path, OLD_BLOCK)
     abandon_write(server.socket_path, OLD_BLOCK)
-    error_number = PipelinedNbdClient(server.socket_path).write_bytes(OLD_BLOCK)
-    with expect_defect():
-        assert error_number == 0
+    assert PipelinedNbdClient(server.socket_path).write_bytes(OLD_BLOCK) == 0

@@ -204,8 +204,9 @@ Status ExportRegistry::create_export(Entry& entry, std::unique_ptr<Attachment>& 
 
 // Only an NBD client can get from one export to the next, and only by the volume's name or the empty one.
 void ExportRegistry::remove_unreachable_writes(const pb::ExportRecord& record, Export& exported) const {
-  const bool is_name_allowed = nbd_names_.is_allowed(record.volume_name(), record) ||
-                               nbd_names_.is_allowed(NbdNames::kDefaultName, record);
+  const bool is_name_allowed =
+      nbd_names_.may_get_earlier_client(record) ||
+      (nbd_names_.is_allowed(NbdNames::kDefaultName, record) && !exported.has_blocking_records());
   WriteTable& writes = exported.get_write_table();
   writes.remove_abandoned_entries([&](const WriteTable::Entry& write) {
     return !is_name_allowed || writes.get_record(write).protocol != WriteRecord::Protocol::kNbd;
@@ -323,6 +324,8 @@ Task<> ExportRegistry::release_nbd_name(Entry& entry, bool has_failed) {
   }
 
   if (exported != nullptr) entry.record.set_was_selected_as_default(exported->was_selected_as_default());
+  if (exported != nullptr && exported->has_blocking_records())
+    entry.record.set_nbd_client_loss(pb::NBD_CLIENT_LOSS_INTERRUPTED);
   using Successor = NbdNames::Successor;
   // F5 cannot recognize the writes that an interrupted client holds, because they may never have arrived.
   const bool may_hold_writes = record.nbd_client_loss() == pb::NBD_CLIENT_LOSS_INTERRUPTED &&

@@ -21,6 +21,12 @@ bool NbdNames::requires_socket_file() const {
   });
 }
 
+// A client that has lost a connection by the empty name has left a restriction of it.
+bool NbdNames::may_get_earlier_client(const pb::ExportRecord& record) const {
+  return is_allowed(record.volume_name(), record) ||
+         (restrictions_.contains(kDefaultName) && is_allowed(kDefaultName, record));
+}
+
 std::string NbdNames::select_name(const pb::ExportRecord& record) {
   if (is_allowed(record.volume_name(), record)) return record.volume_name();
   has_renamed_export_ = true;

@@ -22,6 +22,8 @@ class NbdNames {
   // removes its socket file, because scripts take that file as the sign that a daemon is ready.
   bool requires_socket_file() const;
   bool is_allowed(const std::string& name, const pb::ExportRecord& record) const;
+  // Whether a client of an earlier export can reconnect to that of `record`.
+  bool may_get_earlier_client(const pb::ExportRecord& record) const;
   // Returns the volume's name if it is allowed, else one with the instance id.
   std::string select_name(const pb::ExportRecord& record);
   // Limits who gets `name` after the export of `record`. A name that two volumes have claimed selects

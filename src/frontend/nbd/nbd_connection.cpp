@@ -13,7 +13,6 @@ using nbd::big_uint32_t;
 
 constexpr size_t kMaxOptionSizeBytes = 64 << 10;
 constexpr Duration kSizeQueryTimeout = 500ms;
-constexpr Duration kMaxImagePollInterval = 1s;  // The intervals add up to 2 s.
 
 nbd::ExportDetails get_export_details(const Export& exported) {
   return {.size_bytes = exported.get_size_bytes(), .flags = get_nbd_transmission_flags(exported)};
@@ -93,24 +92,9 @@ void NbdConnection::bind_export(std::shared_ptr<Export> exported) {
   ExportSession& session = open_session(export_, WriteRecord::Protocol::kNbd, kMaxRequestCount);
   const std::optional<int> process_id = get_peer_process_id();
   if (!process_id) return;
-  const PeerProcess process(*process_id, {});
-  session.set_peer_process(process);
-  if (!process.needs_image()) return;
-  peer_image_ = start_image_read(*process_id);
-  get_environment().arm_timer(image_timer_, get_environment().get_time() + image_poll_interval_);
-}
-
-// Requests wait meanwhile, so that their records get the final kind of the peer.
-void NbdConnection::poll_peer_image() {
-  if (is_closed()) return;
-  if (peer_image_.wait_for(0s) == std::future_status::ready) {
-    get_session().set_peer_process(PeerProcess(get_peer_process_id().value_or(0), peer_image_.get()));
-  } else if (image_poll_interval_ < kMaxImagePollInterval) {
-    image_poll_interval_ *= 2;
-    return get_environment().arm_timer(image_timer_, get_environment().get_time() + image_poll_interval_);
-  }
-  peer_image_ = {};
-  update_state();
+  if (const std::optional<PeerKind> kind = find_kind_by_name(*process_id))
+    return session.set_peer_process(PeerProcess(*process_id, *kind));
+  identify_peer([id = *process_id] { return PeerProcess(id); });
 }
 
 bool NbdConnection::save_state(pb::ConnectionState& state) const {
@@ -119,8 +103,8 @@ bool NbdConnection::save_state(pb::ConnectionState& state) const {
 }
 
 size_t NbdConnection::handle_message(ByteSpan bytes) {
-  if (export_ != nullptr && !peer_image_.valid()) return handle_request(bytes);
-  if (export_ != nullptr || is_selecting_export_) {
+  if (export_ != nullptr) return handle_request(bytes);
+  if (is_selecting_export_) {
     pause_receiving();
     return 0;
   }
@@ -303,9 +287,11 @@ size_t NbdConnection::handle_request(ByteSpan bytes) {
   }
   if (bytes.size() < sizeof(request) + payload_bytes) {
     incomplete_write_ = ByteRange{request.offset_bytes, payload_bytes};
+    reserve_payload(payload_bytes, bytes.size());
     return 0;
   }
   incomplete_write_.reset();
+  release_payload();
   if (!is_valid_request(request)) {
     send_reply(request, nbd::kInvalid);
   } else if (requires_allocation(request) && (request.flags & nbd::kFlagFastZero) != 0) {

@@ -53,7 +53,6 @@ class NbdConnection final : public Connection {
   Task<> select_export(std::shared_ptr<Export> exported, std::string_view name, uint32_t option);
   void send_export_info(uint32_t option, const Export& exported);
   void bind_export(std::shared_ptr<Export> exported);
-  void poll_peer_image();
   void list_exports(ByteSpan payload);
   void send_option_reply(uint32_t option, nbd::OptionReplyType type, ByteSpan payload = {});
 
@@ -70,10 +69,6 @@ class NbdConnection final : public Connection {
   std::optional<ByteRange> incomplete_write_;  // Its header starts the unread input.
   size_t skipped_payload_bytes_ = 0;           // What remains of an oversized write.
   nbd::Request oversized_request_{};
-  std::future<ProcessImage> peer_image_;  // Valid while it is awaited.
-  Duration image_poll_interval_ = 1ms;
-  Callback image_callback_{[this] { poll_peer_image(); }};
-  Timer image_timer_{image_callback_};
 };
 
 }  // namespace twinblock

@@ -12,6 +12,8 @@ namespace {
 using nvme::FatalError;
 
 constexpr uint8_t kMaxDataAlignment = 31;
+// A range takes a task, and about as much time as a write of this size.
+constexpr size_t kDeallocatedRangeCostBytes = 32 << 10;
 
 // Checks the data pointer of `command`, and narrows `capsule_data` to the bytes that it names.
 nvme::StatusCode resolve_data_pointer(const nvme::Command& command, ByteSpan& capsule_data) {
@@ -85,7 +87,9 @@ void NvmeQueue::identify_host(ExportSession& session) {
   if (!inode)
     get_stream().set_receive_buffer_bytes(static_cast<int>((entry_count_ + 1) * nvme::kMaxTransferBytes));
   if (is_connected_by_linux(*controller_, address)) return session.set_peer_kind(PeerKind::kLinux);
-  session.set_peer_process(PeerProcess(inode ? find_socket_owner(*inode) : 0, {}, inode.value_or(0)));
+  if (!inode) return session.set_peer_kind(PeerKind::kUnknown);
+  identify_peer(
+      [inode = *inode] { return PeerProcess(find_socket_owner(inode, [](int) { return true; }), inode); });
 }
 
 void NvmeQueue::handle_close() {
@@ -305,7 +309,8 @@ Task<> NvmeQueue::execute_connect(nvme::Command command, nvme::ConnectData data)
 }
 
 Task<> NvmeQueue::execute_io(nvme::Command command, ExportRequest request, ByteSpan data) {
-  const RequestGuard guard(*this, command.sgl_size_bytes);
+  const size_t range_count = command.opcode == nvme::kDatasetManagement ? (command.dword10 & 0xff) + 1 : 0;
+  const RequestGuard guard(*this, command.sgl_size_bytes + range_count * kDeallocatedRangeCostBytes);
   nvme::CommandResult result =
       co_await nvme::execute_io_command(controller_->get_io_context(request), command, data);
   request.record_reply();

@@ -1,4 +1,6 @@
 // Rules F4 and F5, without a wire protocol.
+#include <gtest/gtest-spi.h>
+
 #include "base/checksum.h"
 #include "unit/frontend/frontend_fixture.h"
 
@@ -449,25 +451,27 @@ TEST_F(ResendTest, EqualWriteFailsIfAccessEndsDuringItsComparison) {
   EXPECT_EQ(result, ErrorCode::kReservationConflict);
 }
 
-TEST_F(ResendTest, LargeRepeatedDiscardNeitherTimesOutNorStallsOtherWrites) {
+TEST_F(ResendTest, LargeRepeatedDiscardStallsNoOtherWriteAndEndsInTime) {
   constexpr uint64_t kSizeBytes = kMaxIoSizeBytes + kBlockSize;
   const auto discard_range = [](ExportRequest& request) { return request.write_zeroes(0, kSizeBytes); };
-  for (const bool is_overlapping : {false, true}) {
+  for (const ErrorCode expected : {ErrorCode::kOk, ErrorCode::kIoError, ErrorCode::kTimeout}) {
     replace_export(pb::ATTACHMENT_MODE_SHARED);
     volume->resize(kSizeBytes + kBlockSize);
     reconnect();
     run(execute_request(*first, discard_range));
     reconnect();
-    volume->latency = 500ms;
+    volume->latency = expected == ErrorCode::kTimeout ? 500ms : 100ms;
+    const TimePoint start_time = process.get_time();
     std::optional<ErrorCode> result;
     TaskScope resend(process);
     resend.spawn(store_value(execute_request(*first, discard_range), result));
-    const uint64_t offset_bytes = is_overlapping ? 0 : kSizeBytes;
+    const uint64_t offset_bytes = expected == ErrorCode::kIoError ? 0 : kSizeBytes;
     simulation.run_for(1s);
     EXPECT_EQ(write_bytes(*second, new_block, offset_bytes), ErrorCode::kOk);
     EXPECT_FALSE(result.has_value());
     run(resend.wait_for_all());
-    EXPECT_EQ(result, is_overlapping ? ErrorCode::kIoError : ErrorCode::kOk);
+    EXPECT_EQ(result, expected);
+    EXPECT_LE(process.get_time() - start_time, 10s);
     EXPECT_TRUE(contains_bytes(offset_bytes, new_block));
   }
 }
@@ -525,6 +529,20 @@ TEST_F(ResendTest, OnlyLinuxAndQemuHaveAResendWindow) {
   expect_refused_write();
   first->session.set_peer_kind(PeerKind::kLinux);
   expect_applied_write();
+}
+
+using KnownIssueOfResends = ResendTest;
+
+TEST_F(KnownIssueOfResends, AbortCoversALateResendOfAWriteWhoseDataNeverArrived) {
+  first->session.set_peer_kind(PeerKind::kUnknown);
+  ExportRequest(first->session, 0).record_held_write(WriteRecord::Kind::kData, {0, kBlockSize});
+  ++volume->access_generation;
+  reconnect();
+  first->session.set_peer_kind(PeerKind::kUnknown);
+  ASSERT_EQ(write_bytes(*first, new_block), ErrorCode::kReservationConflict);
+  end_resend_window();
+  const ErrorCode result = write_bytes(*first, old_block);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result, ErrorCode::kReservationConflict), "result");
 }
 
 TEST_F(ResendTest, UnalignedEqualWriteRewritesEachOfItsBlocks) {

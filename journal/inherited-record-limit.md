@@ -1,0 +1,14 @@
+# Each replacement of an export failed at the record limit
+
+**Found by** a tester, which is a model.
+
+**Symptom.** After the limit had failed an NBD export, every later export of that volume on the node failed at its first write.
+
+**Cause.** An export inherited all NBD records while the empty name could select it, even if no client had ever used that name.
+
+**Fix.** An export that is over the limit, or whose permanent record has failed a write, gives up its name. Its records then pass on only if an earlier
+client has used the empty name.
+
+**Test.** `test_new_attach_ends_the_refusals_of_a_record_that_does_not_expire` in `tests/cluster/test_resend_evidence.py`.
+
+**Cost.** None.

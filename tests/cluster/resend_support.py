@@ -1,0 +1,40 @@
+"""Proxies in front of an export, and the step that makes a resend unsafe."""
+
+from harness.machine import wait_until
+from pipelined_nbd_support import NEW_BLOCK, OLD_BLOCK, PipelinedNbdClient
+
+
+def read_and_overwrite(server):
+    client = PipelinedNbdClient(server.socket_path)
+    assert client.read_bytes() == OLD_BLOCK
+    assert client.write_bytes(NEW_BLOCK) == 0
+    return client
+
+
+def start_proxy(cluster, listen_address, server_address):
+    proxy = cluster.spawn("proxy", ["socat", "-d", "-d", listen_address, server_address])
+    wait_until(lambda: "listening on" in proxy.stderr_path.read_text(), "the proxy")
+    return proxy
+
+
+def start_nbd_server(cluster, daemon, program):
+    """The process serves the daemon's export on its own `socket_path`."""
+    path = cluster.work_directory / "server.sock"
+    image = f"driver=nbd,server.type=unix,server.path={daemon.socket_path},export=volume"
+    arguments = {
+        "nbdkit": ["-f", "-U", path, "nbd", f"socket={daemon.socket_path}", "export=volume"],
+        "qemu-nbd": ["--persistent", "--socket", path, "--export-name", "volume", "--image-opts", image],
+        "qemu-storage-daemon": [
+            f"--blockdev={image},node-name=volume",
+            f"--nbd-server=addr.type=unix,addr.path={path}",
+            "--export=type=nbd,id=export,node-name=volume,writable=on",
+        ],
+    }[program]
+    # Each writes this file when it is ready.
+    pid_path = cluster.work_directory / "server.pid"
+    pid_path.unlink(missing_ok=True)
+    pid_option = "--pidfile" if program == "qemu-storage-daemon" else "--pid-file"
+    server = cluster.spawn(program, [program, pid_option, pid_path, *arguments])
+    wait_until(pid_path.exists, program)
+    server.socket_path = path
+    return server
