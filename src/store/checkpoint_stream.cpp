@@ -36,6 +36,15 @@ class StreamWriter {
     co_await append(to_bytes(value));
   }
 
+  Task<> append_page_digests(const Segment& segment) {
+    std::vector<uint64_t> digests(segment.leaves.size());
+    std::ranges::transform(segment.leaves, digests.begin(), &Leaf::digest);
+    const CheckpointPageDigests header{.leaf_count = static_cast<uint32_t>(digests.size()),
+                                       .segment = segment.id};
+    co_await append(get_object_bytes(header));
+    co_await append(std::as_bytes(std::span(digests)));
+  }
+
   Task<std::vector<Sector>> finish() {
     write_page({});
     co_await writer_.flush();
@@ -160,11 +169,17 @@ class CheckpointReader {
     if (record.tag == CheckpointTag::kRecord) {
       return sizeof(record) + uint64_t{record.key_size_bytes} + record.value_size_bytes;
     }
+    if (record.tag == CheckpointTag::kPageDigests) {
+      if (bytes.size() < sizeof(CheckpointPageDigests)) return UINT64_MAX;
+      return sizeof(CheckpointPageDigests) +
+             load_object<CheckpointPageDigests>(bytes).leaf_count * sizeof(uint64_t);
+    }
     if (record.tag == CheckpointTag::kTornBlock) return sizeof(CheckpointTornBlock);
     if (record.tag != CheckpointTag::kSegment) return sizeof(CheckpointZone);
     if (bytes.size() < sizeof(CheckpointSegment)) return UINT64_MAX;
     const auto segment = load_object<CheckpointSegment>(bytes);
-    return sizeof(segment) + segment.leaf_count * sizeof(Leaf) + segment.unsettled_count * sizeof(BlockRun);
+    return sizeof(segment) + segment.leaf_count * sizeof(StoredLeaf) +
+           segment.unsettled_count * sizeof(BlockRun);
   }
 
   bool restore_complete_items() {
@@ -180,6 +195,8 @@ class CheckpointReader {
     switch (load_object<CheckpointTag>(item)) {
       case CheckpointTag::kSegment:
         return restore_segment(item);
+      case CheckpointTag::kPageDigests:
+        return restore_page_digests(item);
       case CheckpointTag::kZone:
         return state_.zones.restore_zone(load_object<CheckpointZone>(item));
       case CheckpointTag::kTornBlock: {
@@ -213,6 +230,16 @@ class CheckpointReader {
     return true;
   }
 
+  bool restore_page_digests(ByteSpan item) {
+    const auto header = load_object<CheckpointPageDigests>(item);
+    Segment* segment = state_.map.find_segment(header.segment);
+    if (segment == nullptr || segment->leaves.size() != header.leaf_count) return false;
+    for (size_t index = 0; index < header.leaf_count; ++index)
+      segment->leaves[index].digest =
+          load_object<uint64_t>(item.subspan(sizeof(header) + index * sizeof(uint64_t)));
+    return true;
+  }
+
   bool restore_segment(ByteSpan item) {
     const auto header = load_object<CheckpointSegment>(item);
     if (state_.map.find_segment(header.id) != nullptr) return false;
@@ -221,8 +248,8 @@ class CheckpointReader {
     item = item.subspan(sizeof(header));
     uint32_t end_block = 0;
     for (Leaf& leaf : leaves) {
-      leaf = load_object<Leaf>(item);
-      item = item.subspan(sizeof(leaf));
+      leaf = {load_object<StoredLeaf>(item)};
+      item = item.subspan(sizeof(StoredLeaf));
       if (leaf.first_block < end_block || leaf.end_block <= leaf.first_block ||
           leaf.end_block > kMaxSegmentBlockCount || leaf.extent_count == 0 ||
           leaf.extent_count > kEntriesPerPage || !is_valid_slot(leaf.get_sector())) {
@@ -271,8 +298,10 @@ Task<std::vector<Sector>> write_checkpoint(StoreState& state, Pacer& pacer, Slot
                                    .leaf_count = static_cast<uint32_t>(segment->leaves.size()),
                                    .unsettled_count = static_cast<uint32_t>(unsettled.size())};
     co_await stream.append(get_object_bytes(header));
-    co_await stream.append(std::as_bytes(std::span(segment->leaves)));
+    const std::vector<StoredLeaf> leaves(segment->leaves.begin(), segment->leaves.end());
+    co_await stream.append(std::as_bytes(std::span(leaves)));
     co_await stream.append(std::as_bytes(std::span(unsettled)));
+    if (state.superblock.is_redundant()) co_await stream.append_page_digests(*segment);
     co_await pacer.add_work((40 + unsettled.size()) * kMapEntryCost);
   }
 

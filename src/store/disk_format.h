@@ -164,7 +164,7 @@ constexpr uint32_t kHashedEntriesPerPage =
 constexpr uint32_t kMinEntriesPerPage = kEntriesPerPage / 2;
 
 // Describes one map page: a slot of sorted extents.
-struct Leaf {
+struct StoredLeaf {
   uint64_t sector : 40 = 0;
   uint64_t first_block : 24 = 0;
   uint32_t end_block : 24 = 0;
@@ -174,7 +174,11 @@ struct Leaf {
 
   Sector get_sector() const { return Sector{sector}; }
 };
-static_assert(sizeof(Leaf) == 32);
+static_assert(sizeof(StoredLeaf) == 32);
+
+struct Leaf : StoredLeaf {
+  uint64_t digest = 0;  // See LostPage.
+};
 
 enum class EntryKind : uint8_t {
   kWrite = 1,
@@ -274,7 +278,7 @@ constexpr uint32_t kCheckpointPayloadSize = kBlockSize - sizeof(CheckpointPageHe
 uint32_t get_initial_checkpoint_checksum(uint64_t salt, uint64_t generation);
 uint32_t compute_checkpoint_checksum(ByteSpan page, uint32_t previous);
 
-enum class CheckpointTag : uint32_t { kSegment = 1, kRecord, kZone, kTornBlock };
+enum class CheckpointTag : uint32_t { kSegment = 1, kRecord, kZone, kTornBlock, kPageDigests };
 
 // Followed by its leaves, then its unsettled runs.
 struct CheckpointSegment {
@@ -283,6 +287,13 @@ struct CheckpointSegment {
   SegmentId id;
   uint32_t leaf_count = 0;
   uint32_t unsettled_count = 0;
+};
+
+// Follows its segment, and precedes the digest of each leaf. Only in kRedundantFormatVersion.
+struct CheckpointPageDigests {
+  CheckpointTag tag = CheckpointTag::kPageDigests;
+  uint32_t leaf_count = 0;
+  SegmentId segment;
 };
 
 // Followed by the key and the value.

@@ -2,8 +2,7 @@
 
 import pytest
 
-from drive_support import flip_bit, get_map_page_offset, read_block
-from harness.known_issue import expect_defect, known_issue
+from drive_support import flip_bit, get_checkpoint_offset, get_map_page_offset, read_block
 from harness.machine import TWINBLOCK, wait_until
 from harness.releases import RELEASE_DIRECTORIES
 from maintenance_support import (
@@ -14,6 +13,7 @@ from maintenance_support import (
     start_with_one_group,
     wait_for_problem,
 )
+from metadata_support import start_processes
 from operations_support import assert_refused, edit_config, get_problems
 from recovery_support import (
     BLOCK_SIZE,
@@ -85,13 +85,18 @@ def test_last_copy_waits_for_the_stopped_mirror(start_cluster, targets, is_lost)
         check_volume(cluster, "data", VOLUME_BYTES)
 
 
-@known_issue("several in_sync replicas that have lost the same map page ignore a former replica that has it")
-def test_stopped_replica_restores_the_page_that_both_mirrors_have_lost(start_cluster):
+@pytest.mark.parametrize("is_merged", [False, True], ids=["found_in_turn", "found_in_merge"])
+def test_stopped_replica_restores_the_page_that_both_mirrors_have_lost(start_cluster, is_merged):
     cluster, (stopped_id, *damaged_ids) = start_with_stored_maps(start_cluster, targets=3, copies=3)
     cluster.run("target", "stop", stopped_id)
+    if is_merged:
+        cluster.kill("manager-1", *damaged_ids)
     for target_id in damaged_ids:
         damage_map_page(cluster, target_id, 0)
-    find_damage(cluster)
+    if is_merged:
+        start_processes(cluster, *damaged_ids, "manager-1")
+    else:
+        find_damage(cluster)
 
     def is_damage_reported():
         return any(
@@ -102,11 +107,26 @@ def test_stopped_replica_restores_the_page_that_both_mirrors_have_lost(start_clu
     wait_until(is_damage_reported, "the report of the damage")
     start_targets(cluster, stopped_id)
     cluster.wait_until_healthy()
+    check_volume(cluster, "data", VOLUME_BYTES)
+
+
+def test_stopped_replica_does_not_restore_a_page_that_has_changed(start_cluster):
+    cluster, (stopped_id, *damaged_ids) = start_with_stored_maps(start_cluster, targets=3, copies=3)
+    cluster.run("target", "stop", stopped_id)
     with open_volume(cluster, "data") as handle:
-        assert read_block(handle, LAST_BLOCK) == make_block("data", LAST_BLOCK)
-        block = read_block(handle, 0)
-    with expect_defect():
-        assert block == make_block("data", 0)
+        handle.pwrite(make_block("new", 0), 0)
+        for path in map(cluster.get_drive_path, damaged_ids):
+            # The second checkpoint began after the write.
+            checkpoint_offsets = set()
+            while len(checkpoint_offsets) < 3:
+                checkpoint_offsets.add(get_checkpoint_offset(path))
+                write_pattern(handle, "data", MIB, 3 * MIB)
+    cluster.kill("manager-1", *damaged_ids)
+    for target_id in damaged_ids:
+        damage_map_page(cluster, target_id, 0)
+    cluster.start()
+    cluster.wait_until_healthy()
+    check_that_only_the_page_is_lost(cluster)
 
 
 @pytest.mark.skipif(

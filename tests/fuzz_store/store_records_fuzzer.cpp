@@ -106,7 +106,7 @@ class DiskEditor {
     Buffer page = read_bytes(get_offset_bytes(superblock.checkpoint_sector), kBlockSize);
     const MutableByteSpan leaf_bytes =
         MutableByteSpan(page).subspan(sizeof(CheckpointPageHeader) + sizeof(CheckpointSegment));
-    auto leaf = load_object<Leaf>(leaf_bytes);
+    auto leaf = load_object<StoredLeaf>(leaf_bytes);
     Buffer extents = read_bytes(get_offset_bytes(leaf.get_sector()), leaf.extent_count * sizeof(MapEntry));
     edit_bytes(extents);
     disk_.write_bytes(get_offset_bytes(leaf.get_sector()), extents);

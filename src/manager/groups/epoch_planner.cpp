@@ -175,6 +175,7 @@ class EpochPlanner {
         if (would_lose_damaged_blocks(assignments)) continue;
         if (must_be_running) {
           remove_rejoining_assignments(assignments);
+          if (may_all_lack_page(group_)) assignments.resize(1);
           remove_surplus(assignments);
           remove_slow_replica(assignments);
         }

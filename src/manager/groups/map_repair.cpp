@@ -29,6 +29,17 @@ void protect_suspect_blocks(const Group& group, pb::GroupRecord& next) {
   replica.set_keeps_suspect_blocks(was_other_drive_complete(group, replica.drive_uuid()));
 }
 
+bool may_all_lack_page(const Group& group) {
+  const auto has_intact_map = [](const pb::Replica& replica) {
+    return is_in_sync(replica) && !replica.has_damaged_map();
+  };
+  return group.get_active().phase() == pb::GROUP_PHASE_MERGING &&
+         std::ranges::none_of(group.get_active().replicas(), has_intact_map) &&
+         std::ranges::any_of(group.assignments, [&](const ReplicaAssignment& other) {
+           return !group.is_eligible(other) && other.stored->complete_through_epoch() != 0;
+         });
+}
+
 const ReplicaAssignment* find_damaged_last_copy(const Group& group) {
   const auto is_eligible = std::bind_front(&Group::is_eligible, &group);
   if (group.get_active().phase() != pb::GROUP_PHASE_SERVING ||

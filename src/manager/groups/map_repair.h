@@ -10,6 +10,9 @@ namespace twinblock::manager {
 
 // Sets Replica.keeps_suspect_blocks in the planned record, if such a repair could follow it.
 void protect_suspect_blocks(const Group& group, pb::GroupRecord& next);
+// The members of the completed merge may all have lost one page that a former replica has. Only one of them
+// then stays in_sync, so that it can be repaired.
+bool may_all_lack_page(const Group& group);
 // Returns the replica that awaits the repair, or null.
 const ReplicaAssignment* find_damaged_last_copy(const Group& group);
 // That replica first. Empty while a drive that may prove a block is absent.

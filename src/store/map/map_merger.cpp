@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/simulation_hooks.h"
+#include "store/run_hash.h"
 
 namespace twinblock::store {
 namespace {
@@ -233,12 +234,13 @@ Task<> MapMerger::write_output(size_t kept_count) {
 }
 
 void MapMerger::write_page(std::span<HashedEntry> extents) {
-  Leaf leaf{.first_block = extents.front().get_first_block(),
-            .end_block = extents.back().get_end_block(),
-            .extent_count = static_cast<uint32_t>(extents.size())};
+  Leaf leaf{{.first_block = extents.front().get_first_block(),
+             .end_block = extents.back().get_end_block(),
+             .extent_count = static_cast<uint32_t>(extents.size())}};
   leaf.sector = to_integer(writer_.allocate_slot(SlotUse::kMetadata));
   for (HashedEntry& extent : extents) {
     leaf.max_version = std::max(leaf.max_version, extent.version);
+    leaf.digest += hash_page_run(extent.to_run());
     if (!is_evacuating_ || !extent.has_data() || !state_.zones.is_evacuating(extent.get_sector())) continue;
     const Sector destination = writer_.allocate_slot(SlotUse::kData);
     writer_.add_copy(extent, destination, leaf.get_sector());

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/simulation_hooks.h"
+#include "store/run_hash.h"
 
 namespace twinblock::store {
 
@@ -34,8 +35,8 @@ Task<> PageReader::load_pages(SegmentId segment, std::vector<Leaf> leaves) {
                     to_integer(segment.volume_id));
       on_damage_(range);
     }
-    const HashedEntry suspect{MapEntry::from_run(
-        {.first_block = range.first_block, .block_count = range.block_count, .flags = kRunSuspect})};
+    const HashedEntry suspect{
+        MapEntry::from_run(encode_lost_page({range.first_block, range.block_count, leaf.digest}))};
     cache_.insert(leaf.get_sector(), {&suspect, 1});
   }
 }

@@ -11,6 +11,7 @@
 #include "protocol/group_record.h"
 #include "protocol/lost_range_list.h"
 #include "protocol/salvage_record.h"
+#include "target/recovery/page_sources.h"
 #include "target/recovery/run_cursor.h"
 
 namespace twinblock {
@@ -162,6 +163,17 @@ std::optional<int> find_current_replica(const ReplicaContext& context, RunSpan r
   return has_complete_history(group, runs) ? best_index : std::nullopt;
 }
 
+// R10: a block that is still suspect has not changed since its page was written.
+std::optional<int> find_page_copy(const BlockRun& own_run, RunSpan runs,
+                                  const std::vector<PageSource>& sources) {
+  for (const PageSource& source : sources) {
+    if (source.page == decode_lost_page(own_run) &&
+        (runs[source.source_index].flags & (kRunSuspect | kRunDamaged | kRunLost)) == 0)
+      return source.source_index;
+  }
+  return std::nullopt;
+}
+
 bool is_already_lost(RunSpan runs, int index) {
   return runs[index].has_flag(kRunLost) &&
          std::ranges::none_of(runs, [&](const BlockRun& run) { return is_newer(run, runs[index]); });
@@ -174,7 +186,7 @@ struct SalvagePlan {
 };
 
 SalvagePlan plan_window(const ReplicaContext& context, const BlockRange& window,
-                        const std::vector<RunBuffer>& lists) {
+                        const std::vector<RunBuffer>& lists, const std::vector<PageSource>& page_sources) {
   SalvagePlan plan{.fetched_runs = std::vector<RunList>(lists.size())};
   std::vector<RunCursor> cursors;
   cursors.reserve(lists.size());
@@ -193,7 +205,9 @@ SalvagePlan plan_window(const ReplicaContext& context, const BlockRange& window,
     // R10: it has all other blocks, and marks those that remain suspect when it serves again.
     const bool restores_only_suspect_blocks = context.get_own_replica().has_damaged_map();
     if (restores_only_suspect_blocks && !runs[context.replica_index].has_flag(kRunSuspect)) continue;
-    if (const std::optional<int> index = find_current_replica(context, runs, unmirrored_version)) {
+    std::optional<int> index = find_current_replica(context, runs, unmirrored_version);
+    if (!index) index = find_page_copy(runs[context.replica_index], runs, page_sources);
+    if (index) {
       const BlockRun& current = runs[*index];
       if (!is_newer(current, runs[context.replica_index])) continue;
       (current.has_data() ? plan.fetched_runs[*index] : plan.dataless_runs).push_back(current);
@@ -243,7 +257,12 @@ Task<Result<uint32_t>> salvage_window(ReplicaContext& context, BlockRange window
     window.block_count = list->covered_block_count;
     lists[index] = std::move(*list);
   }
-  SalvagePlan plan = plan_window(context, window, lists);
+  Result<std::vector<PageSource>> page_sources = std::vector<PageSource>();
+  if (context.get_own_replica().has_damaged_map())
+    page_sources =
+        co_await find_page_sources(context, window.segment, to_span(lists[context.replica_index].runs));
+  if (!page_sources.is_ok()) co_return page_sources.get_status();
+  SalvagePlan plan = plan_window(context, window, lists, *page_sources);
   // R9: only an operator gives up a block, which the absent replica may still have.
   context.has_unprovable_block = context.group.is_automatic_salvage() && !plan.lost_runs.empty();
   if (context.has_unprovable_block) {

@@ -1,0 +1,27 @@
+// Hashes of block states. Their sums are the digests of ranges (R2) and of map pages (R10).
+#pragma once
+
+#include <optional>
+
+#include "protocol/block_run.h"
+
+namespace twinblock {
+
+// For the blocks [first_block, end_block) in the state of `run`. The sum does not depend on how runs are
+// split.
+uint64_t hash_run(const BlockRun& run, uint32_t first_block, uint32_t end_block);
+// The same for a whole run, but damaged data counts as intact.
+uint64_t hash_page_run(BlockRun run);
+
+// What remains of a damaged map page. Its suspect runs carry it in their version and checksum.
+struct LostPage {
+  uint32_t first_block = 0;
+  uint32_t block_count = 0;
+  uint64_t digest = 0;  // 0 if it is unknown.
+
+  bool operator==(const LostPage&) const = default;
+};
+BlockRun encode_lost_page(const LostPage& page);
+std::optional<LostPage> decode_lost_page(const BlockRun& run);
+
+}  // namespace twinblock

@@ -1,0 +1,37 @@
+#include "target/recovery/page_sources.h"
+
+namespace twinblock {
+namespace {
+
+Task<Result<uint64_t>> fetch_page_digest(ReplicaContext& context, int source_index, BlockRange range) {
+  uint64_t digest = 0;
+  while (range.block_count > 0) {
+    const auto metadata = co_await context.read_source(source_index, range, ReadMode::kMetadata);
+    if (!metadata.is_ok()) co_return metadata.get_status();
+    for (const BlockRun& run : metadata->runs) digest += hash_page_run(run);
+    remove_prefix(range, metadata->covered_block_count);
+  }
+  co_return digest;
+}
+
+}  // namespace
+
+Task<Result<std::vector<PageSource>>> find_page_sources(ReplicaContext& context, SegmentId segment,
+                                                        RunSpan runs) {
+  std::vector<PageSource> sources;
+  std::optional<LostPage> previous_page;
+  for (const BlockRun& run : runs) {
+    const std::optional<LostPage> page = decode_lost_page(run);
+    if (!page || page == std::exchange(previous_page, page)) continue;
+    for (int index = 0; index < context.group.replicas_size(); ++index) {
+      if (index == context.replica_index) continue;
+      const Result<uint64_t> digest =
+          co_await fetch_page_digest(context, index, {segment, page->first_block, page->block_count});
+      if (!digest.is_ok()) co_return digest.get_status();
+      if (*digest == page->digest) sources.push_back({*page, index});
+    }
+  }
+  co_return sources;
+}
+
+}  // namespace twinblock
