@@ -35,6 +35,7 @@ void ExportSession::set_peer_process(const PeerProcess& process) {
   set_peer_kind(process.get_kind());
   if (ends_with_process(process.get_kind()) && export_->client_processes_.add_session(process.get_id()))
     process_id_ = process.get_id();
+  if (outlasts_clients()) update_server_clients(*peer_process_);
   update_answered_writes();
 }
 
@@ -220,7 +221,8 @@ void ExportSession::abandon_writes() {
   release_process();
 }
 
-void ExportSession::save_state(pb::SessionState& state) const {
+void ExportSession::save_state(pb::SessionState& state) {
+  update_peer_kind();
   state.set_access_generation(access_generation_);
   state.set_reuses_cookies(ignores_delivery_);
   for (const WriteTable::Entry& entry : answered_writes_) state.add_write_indexes(entry.index);

@@ -62,7 +62,7 @@ class ExportSession : public AutoUnlinkHook {
   }
   // The peer has stated that it ends the session.
   void record_disconnect() {
-    if (!is_nbd_server()) confirm_all_replies();
+    if (!is_nbd_server() && peer_kind_ != PeerKind::kNbdServer) confirm_all_replies();
   }
   void set_peer_kind(PeerKind kind) {
     peer_kind_ = kind;
@@ -80,7 +80,7 @@ class ExportSession : public AutoUnlinkHook {
   void abandon_writes();
 
   // For a planned restart. The next process has the same write table, in which these writes are abandoned.
-  void save_state(pb::SessionState& state) const;
+  void save_state(pb::SessionState& state);
   void restore_state(const pb::SessionState& state);
 
  private:
@@ -99,7 +99,7 @@ class ExportSession : public AutoUnlinkHook {
     return has_linux_client_ || !peer_kind_ || resends_within_window(*peer_kind_);
   }
   // It also sends NBD_CMD_DISC when it has lost its client.
-  bool is_nbd_server() const { return peer_kind_ == PeerKind::kNbdServer || outlasts_clients(); }
+  bool is_nbd_server() const { return peer_kind_ == PeerKind::kNbdkit || outlasts_clients(); }
   bool outlasts_clients() const { return peer_kind_ == PeerKind::kQemuNbd; }
   // Call it before each write.
   void update_peer_kind();

@@ -65,7 +65,7 @@ std::optional<PeerKind> find_kind_by_name(int process_id) {
   static const std::map<std::string_view, PeerKind> kKindsByProgram = {{"fio", PeerKind::kDirectClient},
                                                                        {"nbd-client", PeerKind::kLinux},
                                                                        {"nbdcopy", PeerKind::kDirectClient},
-                                                                       {"nbdkit", PeerKind::kNbdServer},
+                                                                       {"nbdkit", PeerKind::kNbdkit},
                                                                        {"nc", PeerKind::kProxy},
                                                                        {"ncat", PeerKind::kProxy},
                                                                        {"qemu-img", PeerKind::kQemuClient},

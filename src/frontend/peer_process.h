@@ -18,7 +18,8 @@ enum class PeerKind : uint8_t {
   kNbdClient,     // Any other program that uses libnbd and accepts no connections.
   kQemuNbd,       // QEMU that was started as an NBD server. It keeps its connection when it loses a client.
   kQemuServer,    // QEMU that may have started an NBD server by a monitor command.
-  kNbdServer,     // It uses libnbd for its own clients.
+  kNbdkit,        // It uses libnbd for its own clients.
+  kNbdServer,     // Another program that uses libnbd and accepts connections.
   kProxy,         // Another program with a listening socket, or a connection that may be a client's.
 };
 
@@ -35,8 +36,8 @@ constexpr bool resends_within_window(PeerKind kind) {
          kind == PeerKind::kQemuServer;
 }
 constexpr bool has_own_clients(PeerKind kind) {
-  return kind == PeerKind::kQemuNbd || kind == PeerKind::kQemuServer || kind == PeerKind::kNbdServer ||
-         kind == PeerKind::kProxy;
+  return kind == PeerKind::kQemuNbd || kind == PeerKind::kQemuServer || kind == PeerKind::kNbdkit ||
+         kind == PeerKind::kNbdServer || kind == PeerKind::kProxy;
 }
 
 // What only the address space of a process tells.

@@ -2,6 +2,7 @@
 
 import contextlib
 import shutil
+import socket
 
 import nbd
 import pytest
@@ -155,6 +156,16 @@ def test_client_behind_an_ended_proxy_reaches_no_later_writable_export(cluster, 
         connect_nbd(daemon.get_uri("volume")).pwrite(bytes(len(BLOCK)), 0)
     data = connect_nbd(daemon.get_uri(new_name)).pread(len(BLOCK), 0)
     assert data == BLOCK
+
+
+def test_program_with_a_listening_socket_keeps_the_name_by_its_disconnect(daemon):
+    daemon.attach("volume")
+    with socket.create_server(("127.0.0.1", 0)):
+        handle = connect_nbd(daemon.get_uri("volume"))
+        handle.pwrite(BLOCK, 0)
+        handle.shutdown()
+    daemon.run("detach", "volume")
+    assert daemon.attach("volume")["nbd_export"] == "volume"
 
 
 @known_issue("a proxy that is not recognized as one, and ends while idle, counts as a client that has exited")

@@ -137,12 +137,15 @@ def test_libnbd_program_with_a_listening_socket_confirms_nothing(cluster, daemon
     assert read_and_overwrite(daemon).write_bytes(OLD_BLOCK) == errno.EIO
 
 
-@pytest.mark.parametrize("is_stopped", [False, True])
+@pytest.mark.parametrize("event", ["none", "stop", "daemon restart"])
 @pytest.mark.parametrize("program", ["qemu-nbd", "qemu-storage-daemon"])
-def test_resend_through_a_qemu_server_does_not_replace_a_newer_write(cluster, daemon, program, is_stopped):
+def test_resend_through_a_qemu_server_does_not_replace_a_newer_write(cluster, daemon, program, event):
     server = start_nbd_server(cluster, daemon, program)
     abandon_write(server.socket_path, OLD_BLOCK)
-    if is_stopped:
+    if event == "daemon restart":
+        PipelinedNbdClient(server.socket_path).read_bytes()
+        daemon.run("daemon", "restart")
+    elif event == "stop":
         server.terminate()  # It flushes with the cookie of the write, and sends NBD_CMD_DISC.
         server = start_nbd_server(cluster, daemon, program)
     client = read_and_overwrite(server)
