@@ -90,9 +90,12 @@ def test_steady_writer_gets_no_error_after_the_outage(cluster, server):
     cluster.wait_until_healthy()
     error_numbers = []
     while 0 not in error_numbers:
-        assert len(error_numbers) < 4  # The timeout doubles with each.
+        assert len(error_numbers) < 6  # The timeout grows with each.
         assert PipelinedNbdClient(server.socket_path).write_bytes(OLD_BLOCK, len(data)) == 0
+        pause_targets(cluster)
         send_write_and_next_header()
+        time.sleep(0.5)  # As slow drives would take.
+        cluster.resume(*cluster.list_process_ids("target"))
         error_numbers.append(client.receive_reply()[0])
 
 
