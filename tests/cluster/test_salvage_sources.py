@@ -60,6 +60,10 @@ def test_salvage_is_refused_while_the_complete_copies_are_sealed(start_cluster):
     cluster.run("cluster", "stop")
     start_targets(cluster, *set(cluster.list_process_ids("target")) - set(target_ids))
     assert_refused(cluster.run("volume", "salvage", "data", check=False), ", ".join(sorted(target_ids)))
+    cluster.kill(*target_ids)
+    for target_id in target_ids:
+        wait_for_target_state(cluster, target_id, "down")
+    assert_refused(cluster.run("volume", "salvage", "data", check=False), ", ".join(sorted(target_ids)))
 
 
 def test_salvage_skips_a_group_in_a_cold_start(start_cluster):

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "manager/groups/replica_trust.h"
+#include "manager/health/drive_witnesses.h"
 
 namespace twinblock::manager {
 namespace {
@@ -15,8 +16,12 @@ uint64_t get_reachable_incarnation(const Drive& drive) {
 
 // It is in a planned stop, or is only sealed, hung or silent.
 bool may_return(const Drive& drive) {
+  // A target that has registered without the drive no longer has it.
+  const bool is_target_absent = drive.target->shards.empty();
   return drive.report.health() != pb::DRIVE_HEALTH_FAILED &&
-         (drive.shard != nullptr || drive.stored->is_stopping());
+         (drive.shard != nullptr || drive.stored->is_stopping() ||
+          (is_target_absent &&
+           (drive.target->has_timed_out || has_final_witness(drive, drive.stored->incarnation()))));
 }
 
 bool is_awaited_source(const Group& group, const ReplicaAssignment& assignment) {

@@ -303,6 +303,7 @@ void TargetRegistry::unregister_shard(Shard& shard, bool is_closed_by_peer) {
   detector_.check_pause();
   Target& target = *shard.target;
   target.is_known_dead = is_closed_by_peer && !shard.is_silent;
+  target.has_timed_out = !is_closed_by_peer && shard.is_silent;
   for (Drive* drive : remove_shard(shard)) detector_.update_availability(*drive);
   if (target.is_known_dead) detector_.handle_process_exit(target);
   drives_.resolve_moved_drives();

@@ -73,6 +73,7 @@ struct Target {
   std::map<std::string, Drive*> drives;
   // Whether its last session ended with a reset, which is evidence about the target and not the manager.
   bool is_known_dead = false;
+  bool has_timed_out = false;  // Its last session has ended by silence, so the process may still run.
   // The incarnation that the loaded metadata had for its drives, if another one has registered them.
   std::optional<uint64_t> replaced_incarnation;
   TimePoint registration_time;

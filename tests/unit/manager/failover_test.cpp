@@ -477,6 +477,17 @@ TEST_F(FailoverTest, SalvageUsesSyncingAndFormerReplicas) {
   EXPECT_OK(change_target(second->name, "REMOVE").get_status());
 }
 
+TEST_F(FailoverTest, SalvageIsRefusedAfterTheSessionOfTheCompleteCopyHasTimedOut) {
+  start(5);
+  crash_target(*first);
+  get_process(*second).pause();
+  start_target(*first);
+  simulation.run_for(60s);
+  const Status status = simulation.run_task(call_admin("salvage_volume { name: 'v' }")).get_status();
+  EXPECT_EQ(status.get_code(), ErrorCode::kBusy);
+  EXPECT_THAT(status.get_message(), testing::HasSubstr(second->name));
+}
+
 TEST_F(FailoverTest, SalvageNamesTheVolumesWhoseLostRangesAnEarlierLeaderHad) {
   start(5);
   crash_target(*first);
