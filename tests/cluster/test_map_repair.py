@@ -3,12 +3,15 @@
 import pytest
 
 from drive_support import flip_bit, get_checkpoint_offset, get_map_page_offset, read_block
+from frontend_support import run_program
 from harness.machine import TWINBLOCK, wait_until
 from harness.releases import RELEASE_DIRECTORIES
 from maintenance_support import (
     VOLUME_BYTES,
+    block_copies,
     get_config_path,
     list_replicas,
+    prepare_stop,
     start_targets,
     start_with_one_group,
     wait_for_problem,
@@ -170,3 +173,23 @@ def test_rejoining_mirror_restores_the_pages_of_many_successive_repairs(start_cl
             flip_bit(path, offset_bytes + 24)
             block_index = leaf_index * blocks_per_page
             assert read_block(handle, block_index) == make_block("data", block_index)
+
+
+def test_page_that_is_damaged_during_a_repair_gets_another_repair(start_cluster):
+    cluster, (stopped_id, damaged_id) = start_with_stored_maps(start_cluster, targets=2)
+    prepare_stop(cluster, stopped_id)
+    block_copies(cluster, stopped_id)
+    damage_map_page(cluster, damaged_id, 5)
+    find_damage(cluster)
+
+    def is_source_reply_blocked():
+        sockets = run_program("ss", "-Htn", "src", cluster.get_host(stopped_id), "dst", "127.3.0.0/16")
+        return any(int(line.split()[2]) > BLOCK_SIZE for line in sockets.splitlines())
+
+    wait_until(lambda: cluster.show_volume("data")["groups"][0]["phase"] == "salvaging", "the repair")
+    wait_until(is_source_reply_blocked, "the repair to have read its own map")
+    damage_map_page(cluster, damaged_id, 0)
+    cluster.network.heal()
+    cluster.run("target", "resume", stopped_id)
+    cluster.wait_until_healthy()
+    check_volume(cluster, "data", VOLUME_BYTES)

@@ -22,10 +22,14 @@ bool was_other_drive_complete(const Group& group, const std::string& drive_uuid)
 }  // namespace
 
 void protect_suspect_blocks(const Group& group, pb::GroupRecord& next) {
-  if (next.phase() != pb::GROUP_PHASE_SERVING || group.get_active().phase() == pb::GROUP_PHASE_SALVAGING ||
-      std::ranges::count_if(next.replicas(), is_in_sync) != 1)
+  if (next.phase() != pb::GROUP_PHASE_SERVING || std::ranges::count_if(next.replicas(), is_in_sync) != 1)
     return;
   pb::Replica& replica = *next.mutable_replicas(*find_lock_owner(next));
+  // The repair of an earlier release leaves the blocks suspect that no source proves.
+  const bool can_repeat_repair =
+      is_map_repair(group.get_active()) &&
+      group.find_assignment(replica.drive_uuid())->drive->shard->supports_fence_history;
+  if (group.get_active().phase() == pb::GROUP_PHASE_SALVAGING && !can_repeat_repair) return;
   replica.set_keeps_suspect_blocks(was_other_drive_complete(group, replica.drive_uuid()));
 }
 

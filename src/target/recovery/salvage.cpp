@@ -202,7 +202,7 @@ SalvagePlan plan_window(const ReplicaContext& context, const BlockRange& window,
     }
     for (BlockRun& run : runs) run.block_count = end_block - block;
     block = end_block;
-    // R10: it has all other blocks, and marks those that remain suspect when it serves again.
+    // R10: it has all other blocks.
     const bool restores_only_suspect_blocks = context.get_own_replica().has_damaged_map();
     if (restores_only_suspect_blocks && !runs[context.replica_index].has_flag(kRunSuspect)) continue;
     std::optional<int> index = find_current_replica(context, runs, unmirrored_version);
@@ -211,8 +211,7 @@ SalvagePlan plan_window(const ReplicaContext& context, const BlockRange& window,
       const BlockRun& current = runs[*index];
       if (!is_newer(current, runs[context.replica_index])) continue;
       (current.has_data() ? plan.fetched_runs[*index] : plan.dataless_runs).push_back(current);
-    } else if (!restores_only_suspect_blocks &&
-               (!context.group.is_automatic_salvage() || !is_already_lost(runs, context.replica_index))) {
+    } else if (!context.group.is_automatic_salvage() || !is_already_lost(runs, context.replica_index)) {
       // Above all earlier versions, which a replica outside this epoch or a resent write can bring back.
       Version version = make_version(make_token(context.get_epoch(), 0), 0);
       for (const BlockRun& run : runs)
@@ -263,8 +262,10 @@ Task<Result<uint32_t>> salvage_window(ReplicaContext& context, BlockRange window
         co_await find_page_sources(context, window.segment, to_span(lists[context.replica_index].runs));
   if (!page_sources.is_ok()) co_return page_sources.get_status();
   SalvagePlan plan = plan_window(context, window, lists, *page_sources);
-  // R9: only an operator gives up a block, which the absent replica may still have.
-  context.has_unprovable_block = context.group.is_automatic_salvage() && !plan.lost_runs.empty();
+  // R9: only an operator gives up a block, which the absent replica may still have. A map repair has all
+  // sources.
+  context.has_unprovable_block = context.group.is_automatic_salvage() &&
+                                 !context.get_own_replica().has_damaged_map() && !plan.lost_runs.empty();
   if (context.has_unprovable_block) {
     co_return make_error(ErrorCode::kDataLoss, "no source proves {}",
                          describe_block(get_run_range(window.segment, plan.lost_runs.front())));
