@@ -6,7 +6,6 @@ import signal
 import nbd
 import pytest
 
-from harness.known_issue import expect_defect, known_issue
 from harness.machine import TWINBLOCK, wait_until
 from harness.releases import RELEASE_DIRECTORIES
 from operations_support import assert_refused
@@ -73,7 +72,6 @@ def test_change_without_a_reply_is_audited_when_its_term_ends(start_cluster, end
     )
 
 
-@known_issue("the health is `degraded` or `ok` although a block is unreadable")
 def test_degraded_health_means_that_all_data_is_readable(start_cluster):
     cluster = start_cluster(targets=3)
     fill_volume(cluster, cluster.create_volume("data", copies=3), MIB)
@@ -83,5 +81,7 @@ def test_degraded_health_means_that_all_data_is_readable(start_cluster):
     cluster.wait_until_removed("target-3", "data")
     with open_volume(cluster, "data") as handle, pytest.raises(nbd.Error):
         handle.pread(BLOCK_SIZE, 0)
-    with expect_defect():
-        assert cluster.get_status()["health"] not in ("ok", "degraded")
+    wait_until(lambda: cluster.get_status()["health"] == "unavailable", "the report of the block")
+    assert "unavailable" in cluster.run("volume", "list").stdout
+    fill_volume(cluster, "data", MIB)
+    wait_until(lambda: cluster.get_status()["health"] == "degraded", "the end of the report")

@@ -1,5 +1,6 @@
 #include "sim/simulated_operator.h"
 
+#include "protocol/status_outage.h"
 #include "protocol/volume_layout.h"
 
 namespace twinblock::sim {
@@ -409,8 +410,8 @@ Status SimulatedOperator::wait_for_availability() {
   return wait_for_status([this](const pb::ClusterStatus& status) {
     // The discards that free space need two replicas, and the old image of a moved drive holds none.
     if (context_.scenario.has_small_drives && has_drive_in_state(status, "duplicate")) return false;
-    return status.health() != "unavailable" && !has_drive_in_state(status, "failed") &&
-           !is_any_group_recovering() && find_problem(status, pb::WAIT_CAUSE_NO_TARGET_MAJORITY) == nullptr &&
+    return !has_outage(status) && !has_drive_in_state(status, "failed") && !is_any_group_recovering() &&
+           find_problem(status, pb::WAIT_CAUSE_NO_TARGET_MAJORITY) == nullptr &&
            status.targets_size() >= std::ranges::count(cluster_.targets, false, &Node::is_destroyed);
   });
 }

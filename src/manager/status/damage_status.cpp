@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "base/quoted_text.h"
+#include "manager/groups/unreadable_blocks.h"
 #include "protocol/group_record.h"
 
 namespace twinblock::manager {
@@ -55,6 +56,19 @@ void add_lost_blocks(const ClusterState& state, ProblemList& problems) {
 }
 
 }  // namespace
+
+std::set<VolumeId> list_volumes_with_unreadable_blocks(const ClusterState& state) {
+  std::set<VolumeId> volume_ids;
+  for (const auto& reports : {select_largest_reports(state), list_unreadable_blocks(state)}) {
+    for (const auto& [group_id, report] : reports) {
+      for (const pb::LostRange& range : report->ranges()) {
+        if (state.volumes.contains(VolumeId{range.volume_id()}))
+          volume_ids.insert(VolumeId{range.volume_id()});
+      }
+    }
+  }
+  return volume_ids;
+}
 
 void add_damage_problems(const ClusterState& state, ProblemList& problems) {
   add_lost_blocks(state, problems);

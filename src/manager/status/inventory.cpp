@@ -5,6 +5,7 @@
 #include <numeric>
 #include <span>
 
+#include "manager/status/damage_status.h"
 #include "manager/status/status_service.h"
 
 namespace twinblock::manager {
@@ -94,9 +95,12 @@ pb::VolumeSummary Inventory::summarize_volume(const Volume& volume) const {
 pb::AdminReply Inventory::list_volumes(const pb::VolumeQuery& query,
                                        const std::vector<const Volume*>& candidates) const {
   pb::AdminReply reply;
+  const std::set<VolumeId> unreadable_ids = list_volumes_with_unreadable_blocks(state_);
   for (const Volume* volume : candidates) {
-    if (matches_query(*volume, query) && count_match(query, reply))
-      *reply.add_volumes() = summarize_volume(*volume);
+    if (!matches_query(*volume, query) || !count_match(query, reply)) continue;
+    pb::VolumeSummary& summary = *reply.add_volumes() = summarize_volume(*volume);
+    if (parse_health(summary.health()) == Health::kDegraded && unreadable_ids.contains(volume->get_id()))
+      summary.set_health(get_health_name(Health::kUnavailable));
   }
   return reply;
 }

@@ -43,6 +43,8 @@ void StatusService::run_tick() {
 pb::ClusterStatus StatusService::build_status_header() const {
   Health health = Health::kOk;
   for (const GroupId id : state_.incomplete_groups) health = std::max(health, state_.groups.at(id).health);
+  if (health == Health::kDegraded && !list_volumes_with_unreadable_blocks(state_).empty())
+    health = Health::kUnavailable;
   // With two voters, the remaining target keeps serving reads.
   if ((!state_.quorum.is_metadata_verified || state_.voters->names_size() > 2) && find_quorum_problem(state_))
     health = Health::kUnavailable;

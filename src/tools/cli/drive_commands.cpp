@@ -7,6 +7,7 @@
 #include "base/quoted_text.h"
 #include "config/process_config.h"
 #include "config/toml_reader.h"
+#include "protocol/status_outage.h"
 #include "protocol/status_states.h"
 #include "protocol/uuid.h"
 #include "store/block_store.h"
@@ -90,7 +91,7 @@ Status check_no_last_copy(const std::string& drive_uuid, const std::string& path
   const Result<pb::ClusterStatus> status = (*session)->fetch_status();
   if (!status.is_ok()) return status.get_status();
   // The metadata may then be outdated, and not even list the drive.
-  if (parse_health(status->health()) == Health::kUnavailable || status->targets().empty())
+  if (has_outage(*status) || status->targets().empty())
     return {ErrorCode::kBusy, "the cluster is unavailable"};
   const std::string& target_name = config.cluster.credential.identity.name;
   if (status->volume_count() == 0 &&
@@ -271,8 +272,7 @@ Result<DriveSelection> select_drive(AdminSession& session, const DriveOptions& o
   };
   // The statement gives up only former replicas, and none of an unavailable group.
   const bool is_given_up = options.is_assumed_lost && drive.replica_count() == 0 &&
-                           parse_drive_state(drive.state()) != DriveState::kDraining &&
-                           parse_health(status->health()) != Health::kUnavailable;
+                           parse_drive_state(drive.state()) != DriveState::kDraining && !has_outage(*status);
   return DriveSelection{drive, is_drive_needed(*status, drive) && !is_given_up,
                         std::ranges::any_of(target->drives(), is_successor)};
 }

@@ -5,6 +5,7 @@
 
 #include "base/address.h"
 #include "base/quoted_text.h"
+#include "protocol/status_outage.h"
 #include "protocol/status_states.h"
 #include "tools/cli/manager_exit_monitor.h"
 #include "tools/cli/output.h"
@@ -178,16 +179,15 @@ Result<std::vector<ServerProcess>> plan_restarts(AdminSession& session, const Ma
 
 // Fails if the drain cannot end by itself.
 Result<bool> is_drain_complete(const pb::ClusterStatus& status, const MaintenanceOptions& options) {
-  const std::optional<Health> health = parse_health(status.health());
   const Result<pb::TargetStatus> target = get_target_status(status, options.target_name);
   // A manager without usable metadata lists only the connected drives, and all of them as up.
-  if (!target.is_ok() && health == Health::kUnavailable) return false;
+  if (!target.is_ok() && has_outage(status)) return false;
   if (!target.is_ok()) return target.get_status();
   bool is_complete = true;
   for (const pb::DriveStatus& drive : target->drives()) {
     if (!options.drive.empty() && options.drive != drive.path() && options.drive != drive.uuid()) continue;
     const std::optional<DriveState> state = parse_drive_state(drive.state());
-    if (state == DriveState::kUp && health != Health::kUnavailable) {
+    if (state == DriveState::kUp && !has_outage(status)) {
       return make_error(
           ErrorCode::kBusy,
           "drive {} of {} is not draining, as after a resume or a metadata recovery; repeat the command",
@@ -196,7 +196,8 @@ Result<bool> is_drain_complete(const pb::ClusterStatus& status, const Maintenanc
     if (state != DriveState::kUp && !is_drive_needed(status, drive)) continue;
     // R8: only an unreadable block makes a group with all its copies need an absent drive.
     const bool is_awaited_for_repair = (state == DriveState::kDown || state == DriveState::kFailed) &&
-                                       health == Health::kOk && status.pending_move_count() == 0;
+                                       parse_health(status.health()) == Health::kOk &&
+                                       status.pending_move_count() == 0;
     if (is_awaited_for_repair && !options.is_assumed_lost) {
       return make_error(
           ErrorCode::kBusy,

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "base/quoted_text.h"
+#include "protocol/status_outage.h"
 #include "protocol/status_states.h"
 #include "tools/cli/maintenance.h"
 
@@ -146,8 +147,7 @@ Result<std::string> run_rebalance(AdminSession& session, const MaintenanceOption
     if (options.skips_wait) return "rebalancing has started";
     TWINBLOCK_RETURN_IF_ERROR(wait_for_status(
         session, "rebalancing", timer.get_remaining_time(), [&](const pb::ClusterStatus& status) {
-          if (status.pending_move_count() == 0 && status.rebuild().group_count() == 0 &&
-              parse_health(status.health()) != Health::kUnavailable)
+          if (status.pending_move_count() == 0 && status.rebuild().group_count() == 0 && !has_outage(status))
             return std::string();
           has_waited = true;
           return status.pending_move_count() == 0
