@@ -13,6 +13,7 @@
 #include "manager/groups/replica_trust.h"
 #include "manager/groups/salvage_request.h"
 #include "manager/groups/salvage_sources.h"
+#include "manager/groups/source_histories.h"
 #include "manager/groups/unreadable_blocks.h"
 #include "manager/groups/unrecorded_epochs.h"
 #include "protocol/group_record.h"
@@ -469,6 +470,7 @@ void GroupReconciler::activate_pending_epoch(Group& group) {
   }
   if (record.accepts_torn_blocks()) state_.edit_group(group).accepts_torn_blocks = false;
   const bool is_urgent = !is_promotion(group.get_active(), record);
+  add_source_histories(group, record);
   state_.set_active_record(group, std::move(record));
   state_.edit_group(group).is_missing = false;
   state_.edit_group(group).is_unproven = false;

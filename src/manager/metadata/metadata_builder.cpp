@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "manager/groups/source_histories.h"
 #include "manager/metadata/metadata_codec.h"
 #include "manager/metadata/target_list.h"
 #include "manager/volumes/volume_deletions.h"
@@ -45,7 +46,10 @@ uint32_t skip_group_ids(uint32_t last_group_id, uint64_t generation, uint32_t ep
 void restore_unknown_tails(pb::StoredGroup& group) {
   for (const pb::Replica& replica : group.active().replicas()) {
     if (!replica.has_unknown_tail()) continue;
-    pb::StoredAssignment& assignment = *group.add_assignments();
+    auto& assignments = *group.mutable_assignments();
+    const auto entry =
+        std::ranges::find(assignments, replica.drive_uuid(), &pb::StoredAssignment::drive_uuid);
+    pb::StoredAssignment& assignment = entry == assignments.end() ? *assignments.Add() : *entry;
     assignment.set_drive_uuid(replica.drive_uuid());
     assignment.set_may_lack_last_commit(true);
   }
@@ -90,6 +94,7 @@ class MetadataBuilder {
         group.set_is_missing(true);
       group.set_is_unproven(referenced_group_ids_.contains(id) && !evidence.is_proven(group.active()));
       if (group.is_unproven()) group.set_required_proof(evidence.get_required_proof(group.active()));
+      restore_source_histories(group);
       restore_unknown_tails(group);
       cluster_.set_last_group_id(std::max(cluster_.last_group_id(), id));
     }
@@ -154,6 +159,26 @@ class MetadataBuilder {
         names.push_back(record.name());
     }
     return names;
+  }
+
+  std::vector<pb::StoredDrive> list_missed_sources(const RecoveryEvidence& evidence) const {
+    std::map<uint32_t, std::string> uuids;  // By checksum.
+    for (const auto& [id, group] : groups_) {
+      for (const pb::StoredAssignment& assignment : group.assignments()) {
+        if (!drive_uuids_.contains(assignment.drive_uuid()))
+          uuids[compute_drive_checksum(assignment.drive_uuid())] = assignment.drive_uuid();
+      }
+    }
+    std::vector<pb::StoredDrive> drives;
+    for (const pb::ListedTarget& target : evidence.get_missed_targets()) {
+      for (const uint32_t checksum : target.drive_checksums()) {
+        const auto entry = uuids.extract(checksum);
+        if (!entry) continue;
+        drives.emplace_back().set_uuid(entry.mapped());
+        drives.back().set_target_name(target.name());
+      }
+    }
+    return drives;
   }
 
   // Erases the records with `old_keys` that are not written again.
@@ -382,8 +407,12 @@ RecoveredMetadata build_metadata(const ShardInventories& shards, const AttachedV
                                  const RecoveryEvidence& evidence, const pb::StoredCluster& cluster,
                                  const std::set<std::string>& old_keys, Random& random) {
   const MetadataBuilder builder(shards, attached_volumes, evidence, cluster, old_keys, random);
-  return {builder.get_cluster(), builder.encode_records(old_keys), builder.list_missing_parts(),
-          builder.get_volume_count(), builder.list_unproven_volume_names()};
+  return {builder.get_cluster(),
+          builder.encode_records(old_keys),
+          builder.list_missing_parts(),
+          builder.get_volume_count(),
+          builder.list_unproven_volume_names(),
+          builder.list_missed_sources(evidence)};
 }
 
 }  // namespace twinblock::manager

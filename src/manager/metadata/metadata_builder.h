@@ -26,6 +26,7 @@ struct RecoveredMetadata {
       missing_parts;  // Describes the drives that the records need and that have not reported.
   size_t volume_count = 0;
   std::vector<std::string> unproven_volume_names;  // A missing drive may have a newer record of these.
+  std::vector<pb::StoredDrive> missed_sources;     // A salvage has to wait for these drives (R5).
 };
 
 // The mutations erase the records with `old_keys` that they do not write again.

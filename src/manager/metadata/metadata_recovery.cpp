@@ -243,7 +243,8 @@ class MetadataRecovery final : public TermHandler {
   }
 
   // The old records are kept for their witnesses, unless their drive or target has been removed since.
-  void add_drives(const RecoveryEvidence& evidence, std::vector<Mutation>& mutations) const {
+  void add_drives(const RecoveryEvidence& evidence, const RecoveredMetadata& metadata,
+                  std::vector<Mutation>& mutations) const {
     std::set<std::string> removed_target_names = old_target_names_;
     std::set<std::string> old_drive_uuids;
     for (pb::StoredDrive drive : old_drives_) {
@@ -260,7 +261,9 @@ class MetadataRecovery final : public TermHandler {
         removed_target_names.erase(drive.target_name());
       }
     }
-    for (const pb::StoredDrive& drive : evidence.list_original_drives(shards_)) {
+    std::vector<pb::StoredDrive> drives = evidence.list_original_drives(shards_);
+    std::ranges::copy(metadata.missed_sources, std::back_inserter(drives));
+    for (const pb::StoredDrive& drive : drives) {
       if (!old_drive_uuids.contains(drive.uuid())) mutations.push_back(encode_drive(drive));
     }
     for (const std::string& name : removed_target_names)
@@ -270,7 +273,7 @@ class MetadataRecovery final : public TermHandler {
   std::vector<Mutation> encode_records(const RecoveryEvidence& evidence,
                                        const RecoveredMetadata& metadata) const {
     std::vector<Mutation> mutations = metadata.mutations;
-    add_drives(evidence, mutations);
+    add_drives(evidence, metadata, mutations);
     add_revocations(evidence, mutations);
     mutations.push_back(encode_voters(evidence.make_voters()));
     std::set<std::string> erased_keys = damaged_keys_;
