@@ -334,6 +334,15 @@ class Leader final : public TermHandler {
                          : state_.commands.execute_once(format_principal(peer), request, executor);
     auto reply = co_await execution;
     if (!reply.is_ok()) co_return reply.get_status();
+    if (state_.cluster->may_lack_volumes() &&
+        (request.has_fence_whole_node() || request.has_stop_cluster())) {
+      co_return make_error(
+          ErrorCode::kUnavailable,
+          "the known volumes are {}, but the targets that the metadata recovery missed may serve "
+          "others; bring them back and repeat the recovery, or run `twinblock cluster "
+          "confirm-metadata` if they have returned or are lost for good",
+          request.has_stop_cluster() ? "stopped" : "fenced");
+    }
     volume_service_.expand_volume_summary(*reply);
     status_.add_used_bytes(*reply);
     TWINBLOCK_CO_RETURN_IF_ERROR(co_await wait_until_recoverable(request));
@@ -464,6 +473,7 @@ class Leader final : public TermHandler {
   Result<pb::AdminReply> confirm_metadata(const pb::ConfirmMetadata& request) {
     const auto former_voters = quorum_.confirm_metadata();
     if (!former_voters.is_ok()) return former_voters.get_status();
+    if (state_.cluster->may_lack_volumes()) state_.edit_cluster().clear_may_lack_volumes();
     pb::AdminReply reply;
     reply.set_message(fmt::format("the metadata is confirmed, with the recorded epochs of {} waiting groups",
                                   confirm_recorded_epochs(state_, request.accept_unproven_groups())));

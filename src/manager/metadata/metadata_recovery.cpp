@@ -91,6 +91,8 @@ class MetadataRecovery final : public TermHandler {
         callback(make_error_reply(status));
         continue;
       }
+      metadata.cluster.set_may_lack_volumes(metadata.cluster.has_unknown_drives() &&
+                                            !check_completeness(evidence, metadata).is_ok());
       metadata.cluster.set_recovery_key(request.idempotency_key());
       // An interrupted commit must not leave a mixture of old and new records in use.
       TWINBLOCK_CO_RETURN_IF_ERROR(co_await commit_cluster(context_.store, cluster_));

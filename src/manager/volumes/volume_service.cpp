@@ -26,8 +26,8 @@ constexpr int kExactExtentCount = 64;
 constexpr uint64_t kGrowthDivisor = 16;
 constexpr int kMaxDeletionKeyCount = 1024;
 constexpr int kMaxCommandKeyCount = 16;
-constexpr Duration kFenceTimeout = 5min;
-// Below the timeout of the command line, so that the operator gets the name of the volume.
+// Their sum is below the timeout of the command line, so that the operator gets the name of the volume.
+constexpr Duration kFenceTimeout = 90s;
 constexpr Duration kAbsentReplicaTimeout = 20s;
 
 Status validate_size(uint64_t size_bytes) {

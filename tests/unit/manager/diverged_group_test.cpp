@@ -74,6 +74,15 @@ TEST_F(DivergedGroupTest, RecoveryNamesOnlyTheVolumesWhoseRecordMayBeOutdated) {
   EXPECT_THAT(recover_on(current_targets), testing::Not(HasSubstr("may be outdated")));
 }
 
+TEST_F(DivergedGroupTest, NodeFenceFailsWhileMissedTargetsMayServeAnUnknownVolume) {
+  recover_on(current_targets);
+  ASSERT_TRUE(attach(add_node("a"), "EXCLUSIVE").is_ok());
+  EXPECT_THAT(run_admin("fence_whole_node { name: 'a' }").get_status().get_message(),
+              HasSubstr("may serve others"));
+  expect_admin("confirm_metadata {}");
+  expect_admin("fence_whole_node { name: 'a' }");
+}
+
 TEST_F(DivergedGroupTest, TwoRecoveriesIssueDifferentVolumeIds) {
   recover_on(current_targets);
   const uint64_t volume_id = create_volume("a").volume().volume_id();

@@ -48,6 +48,15 @@ TEST_F(RestoredMetadataTest, NodeFenceIsNotReportedWithoutTheReplicasOfAVolumeTh
   EXPECT_LT(administrator.get_time() - start_time, 30s);
 }
 
+TEST_F(RestoredMetadataTest, NodeFenceNamesAnUnavailableVolumeBeforeTheCommandLineTimesOut) {
+  start(5);
+  ASSERT_TRUE(attach(add_node("a"), "EXCLUSIVE").is_ok());
+  restart_manager(metadata.content, {first, second});
+  const TimePoint start_time = administrator.get_time();
+  EXPECT_THAT(run_admin("fence_whole_node { name: 'a' }").get_status().get_message(), HasSubstr("volume v"));
+  EXPECT_LT(administrator.get_time() - start_time, 120s);
+}
+
 TEST_F(RestoredMetadataTest, NodeFenceDoesNotWaitForAVolumeThatExcludesTheNode) {
   start(5);
   expect_admin("update_volume { name: 'v' allowed_nodes { node_names: 'b' } }");
