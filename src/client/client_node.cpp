@@ -98,6 +98,7 @@ class Node final : public ClientNode, private NodeServices, private ManagerConne
   void apply_delta(const pb::TopologyDelta& delta);
   void run_tick();
   void report_unreachable_targets();
+  void report_observed_commits(const pb::TopologyDelta& delta);
   void report_activity();
   void report_slow_replicas();
   void handle_pause(Duration gap);
@@ -254,6 +255,7 @@ void Node::register_node() {
   registration.set_node_name(name_);
   registration.set_confirms_access_changes(true);
   registration.set_accepts_repair_delegations(true);
+  registration.set_answers_commit_queries(true);
   message.mutable_peer_report()->set_version(get_version());
   *registration.mutable_revocation_cursor() = manager_.get_revocation_cursor();
   for (const auto& [id, attachment] : attachments_) {
@@ -276,6 +278,7 @@ void Node::on_leader_message(pb::ControlMessage& message) {
   if (delta->has_revocations()) connections_.update_revoked_serials(delta->revocations());
   for (const pb::RepairDelegation& delegation : delta->repair_delegations())
     delegated_repairs_.add_delegation(delegation);
+  if (!delta->commit_queries().empty()) report_observed_commits(*delta);
 }
 
 void Node::fill_report(pb::PeerReport& report) {
@@ -329,6 +332,24 @@ void Node::report_unreachable_targets() {
   pb::ControlMessage message;
   message.mutable_node_report()->mutable_unreachable_targets()->Add(targets.begin(), targets.end());
   connections_.add_link_failures(*message.mutable_peer_report());
+  send_to_manager(message);
+}
+
+void Node::report_observed_commits(const pb::TopologyDelta& delta) {
+  std::map<std::pair<GroupId, uint64_t>, uint64_t> sequences;  // By group and incarnation.
+  groups_.visit_groups([&](MirrorGroup& group) {
+    for (int index = 0; index < group.get_membership().get_replica_count(); ++index) {
+      const MirrorGroup::Replica& replica = group.get_replica(index);
+      uint64_t& highest_sequence = sequences[{group.get_id(), replica.history.incarnation}];
+      for (const auto& [volume_id, sequence] : replica.commit_sequences)
+        highest_sequence = std::max(highest_sequence, sequence);
+    }
+  });
+  pb::ControlMessage message;
+  for (pb::ObservedCommit commit : delta.commit_queries()) {
+    commit.set_commit_sequence(sequences[{GroupId{commit.group_id()}, commit.incarnation()}]);
+    *message.mutable_node_report()->add_observed_commits() = std::move(commit);
+  }
   send_to_manager(message);
 }
 

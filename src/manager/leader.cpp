@@ -117,6 +117,7 @@ class Leader final : public TermHandler {
     }
     if (message.has_register_node()) {
       TWINBLOCK_RETURN_IF_ERROR(attachments_.register_node(id, peer, message.register_node()));
+      state_.nodes.at(id).answers_commit_queries = message.register_node().answers_commit_queries();
       state_.nodes.at(id).protocol_version = context_.sessions.get_protocol_version(id);
       status_.record_message(id, message);
       return {};
@@ -221,6 +222,7 @@ class Leader final : public TermHandler {
     if (message.has_node_report()) {
       detector_.handle_unreachable_report(node, message.node_report().unreachable_targets());
       slow_drives_.handle_report(node, message.node_report());
+      groups_.handle_node_report(node, message.node_report());
     } else if (message.has_activity_report()) {
       attachments_.handle_activity_report(node, message.activity_report());
     } else if (message.has_attach_request()) {

@@ -295,12 +295,13 @@ void GroupReconciler::reconcile_woken_groups() {
 
 void GroupReconciler::reconcile(Group& group) {
   // A replica that has registered with this leader without proving the metadata stale knows no newer epoch,
-  // but a rolled-back one may have served in it.
+  // but a restored one may have served in it.
   group.is_epoch_disputed =
       group.is_epoch_disputed &&
-      std::ranges::any_of(group.assignments, [](const ReplicaAssignment& assignment) {
+      std::ranges::any_of(group.assignments, [&](const ReplicaAssignment& assignment) {
         return assignment.replica != nullptr &&
-               (!assignment.drive->has_been_reachable || assignment.stored->is_rolled_back());
+               (!assignment.drive->has_been_reachable || assignment.stored->is_rolled_back() ||
+                may_hide_disputed_epoch(group, assignment));
       });
   group.may_serve_elsewhere = may_originals_serve(state_, group);
   cancel_outdated_salvage(group);
@@ -392,6 +393,7 @@ void GroupReconciler::update_plan(Group& group) {
   // An install stops the active epoch, so none is sent whose activation would have to wait for more targets.
   if (!record || (!state_.quorum.has_majority && state_.needs_majority(*record))) return;
   if (record->is_automatic_salvage() && !is_map_repair(*record) && should_delay_salvage(group)) return;
+  if (!node_witnesses_.poll_nodes(group, *record)) return;
   if (group.stored->move_source != nullptr &&
       (find_replica(*record, group.stored->move_source->get_uuid()) == nullptr ||
        find_replica(*record, group.stored->move_destination->get_uuid()) == nullptr ||

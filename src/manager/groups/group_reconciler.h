@@ -6,6 +6,7 @@
 // A pending epoch is abandoned as soon as one of its replicas is lost, and by every new leader.
 #pragma once
 
+#include "manager/groups/node_witnesses.h"
 #include "manager/groups/placement.h"
 #include "manager/health/failure_detector.h"
 #include "manager/outbox.h"
@@ -20,6 +21,9 @@ class GroupReconciler {
 
   void handle_update_result(const Shard& shard, const pb::TargetUpdateResult& result);
   void handle_heartbeat(const Shard& shard, const pb::ShardHeartbeat& heartbeat);
+  void handle_node_report(const Node& node, const pb::NodeReport& report) {
+    node_witnesses_.handle_report(node, report);
+  }
   void wake_due_groups();
   void reconcile_woken_groups();
 
@@ -47,6 +51,7 @@ class GroupReconciler {
   Placement& placement_;
   FailureDetector& detector_;
   Outbox& outbox_;
+  NodeWitnesses node_witnesses_{state_, outbox_};
 };
 
 }  // namespace twinblock::manager

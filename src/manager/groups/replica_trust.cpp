@@ -56,6 +56,18 @@ bool agrees_with_witness(const Drive& drive, uint64_t incarnation) {
              : count_missing_commits(drive, incarnation) == 0;
 }
 
+bool do_nodes_contradict_all_members(const Group& group) {
+  return std::ranges::all_of(group.assignments, [&](const ReplicaAssignment& member) {
+    const pb::CommitWitness& witness = member.stored->node_witness();
+    if (member.replica == nullptr) return true;
+    if (witness.commit_sequence() == 0 || witness.incarnation() != get_serving_incarnation(group, member))
+      return false;
+    // Restarts during the wait raise the sequence, and push the incarnation out of the history.
+    return !is_in_history(*member.drive, witness.incarnation()) ||
+           get_retained_sequence(member.drive->history, witness.incarnation()) < witness.commit_sequence();
+  });
+}
+
 // An operator cannot know of a zeroed commit, so any other member may have the only copy of a write.
 bool is_complete_only_by_confirmation(const Group& group, const ReplicaAssignment& member) {
   const uint64_t incarnation = get_serving_incarnation(group, member);
@@ -89,7 +101,8 @@ bool are_merge_sources_complete(const Group& group) {
       group.assignments, [&](const ReplicaAssignment& member) { return has_unknown_tail(group, member); });
   const int required_count =
       is_rule_enabled(ProtocolRule::kE6AllMembers) ? group.get_active().replicas_size() : 2;
-  return has_proven_source || (source_count >= required_count && (has_known_tail || !is_any_tail_unknown));
+  return has_proven_source || (source_count >= required_count && !do_nodes_contradict_all_members(group) &&
+                               (has_known_tail || !is_any_tail_unknown));
 }
 
 bool is_waiting_for_space(const Group& group) {
@@ -175,6 +188,18 @@ bool may_originals_serve(const ClusterState& state, const Group& group) {
          std::ranges::none_of(group.get_active().replicas(), has_lost_address);
 }
 
+bool may_hide_disputed_epoch(const Group& group, const ReplicaAssignment& member) {
+  // A node can also know an epoch whose activation has reached no replica.
+  const auto has_install = [&](const ReplicaAssignment& assignment) {
+    const auto install = assignment.drive->inactive_epochs.find(group.get_id());
+    return install != assignment.drive->inactive_epochs.end() && install->second >= group.disputed_epoch;
+  };
+  if (std::ranges::any_of(group.assignments, has_install)) return false;
+  const uint64_t incarnation = member.replica->incarnation();
+  return incarnation != member.drive->stored->incarnation() && !is_confirmed(*member.drive, incarnation) &&
+         std::ranges::count(member.drive->counted_incarnations, incarnation) == 0;
+}
+
 Trust get_trust(const Group& group, const ReplicaAssignment& assignment) {
   if (!group.is_eligible(assignment) || !assignment.drive->is_reachable()) return Trust::kNone;
   const bool is_salvaging = group.get_active().phase() == pb::GROUP_PHASE_SALVAGING;
@@ -194,6 +219,8 @@ pb::WaitCause get_missing_proof(const Group& group, const ReplicaAssignment& ass
   if (!assignment.drive->is_reachable() || is_salvage_source) return pb::WAIT_CAUSE_NONE;
   if (assignment.is_merge_source() && !is_proven(group, assignment))
     return get_missing_member_proof(group, assignment);
+  if (group.is_epoch_disputed && assignment.is_merge_source() && may_hide_disputed_epoch(group, assignment))
+    return pb::WAIT_CAUSE_UNPROVEN_REPLICA;
   if (group.is_eligible(assignment)) return pb::WAIT_CAUSE_NONE;
   for (const pb::ReceivedInterval* interval : list_bridging_intervals(group, assignment)) {
     const pb::WaitCause cause = get_missing_proof(assignment, interval->incarnation());

@@ -27,6 +27,10 @@ enum class Trust : uint8_t {
 // record names has stopped or can install an epoch, so that together they may still answer reads.
 bool may_originals_serve(const ClusterState& state, const Group& group);
 
+// It has rebooted since the active epoch named it, so it may have been restored together with the metadata
+// and its seal. Precondition: the active record names the assignment.
+bool may_hide_disputed_epoch(const Group& group, const ReplicaAssignment& member);
+
 Trust get_trust(const Group& group, const ReplicaAssignment& assignment);
 // It has lost no commit of the last serving epoch: it stayed up, or a witness or an operator says so.
 bool is_proven(const Group& group, const ReplicaAssignment& assignment);

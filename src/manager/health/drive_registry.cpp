@@ -233,6 +233,9 @@ Drive& DriveRegistry::register_drive(Shard& shard, const pb::DriveInventory& inv
   drive.shard = &shard;
   drive.report = inventory.report();
   drive.history = get_history(inventory, shard.incarnation);
+  drive.counted_incarnations.clear();
+  for (const pb::CommitWitness& counter : inventory.witnesses())
+    drive.counted_incarnations.push_back(counter.incarnation());
   shard.drives.push_back(&drive);
   if (drive.stored->incarnation() != shard.incarnation) {
     if (is_known) shard.target->restart_time = state_.get_time();
@@ -303,7 +306,13 @@ void DriveRegistry::mark_unknown_tails(Drive& drive) {
 void DriveRegistry::register_replicas(Drive& drive, const pb::DriveInventory& inventory,
                                       bool is_drive_behind) {
   const ReplicaReports reports = index_replicas(inventory);
-  for (const auto& [id, report] : reports) state_.add_assignment(state_.groups.at(id), drive);
+  drive.inactive_epochs.clear();
+  for (const auto& [id, report] : reports) {
+    Group& group = state_.groups.at(id);
+    state_.add_assignment(group, drive);
+    if (report->installed_epoch() > group.get_active().epoch())
+      drive.inactive_epochs[id] = report->installed_epoch();
+  }
   register_unreadable_blocks(drive, inventory);
   register_torn_commits(state_, drive, inventory);
   size_t rolled_back_count = 0;

@@ -102,7 +102,7 @@ pb::Problem describe_wait(pb::WaitCause cause, std::span<const Group* const> gro
   problem.set_description(fmt::format("{} groups {}", groups.size(), text.description));
   if (cause == pb::WAIT_CAUSE_NO_CURRENT_COPY && std::ranges::any_of(groups, &Group::is_epoch_disputed))
     *problem.mutable_description() += " that is known to be current: a node has seen a later epoch";
-  if (cause == pb::WAIT_CAUSE_INCOMPLETE_RECOVERY && std::ranges::any_of(groups, &Group::is_epoch_disputed))
+  if (cause != pb::WAIT_CAUSE_NO_CURRENT_COPY && std::ranges::any_of(groups, &Group::is_epoch_disputed))
     *problem.mutable_description() += "; a node has seen a later epoch";
   const std::string command =
       sources.empty() ? std::string(text.command)

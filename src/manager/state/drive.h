@@ -41,7 +41,9 @@ struct Drive {
   Target* target = nullptr;
   Shard* shard = nullptr;
   pb::DriveReport report;
-  pb::IncarnationHistory history;    // From its last registration in this term.
+  pb::IncarnationHistory history;                                 // From its last registration in this term.
+  std::vector<uint64_t> counted_incarnations;                     // Those whose counters its host had then.
+  boost::container::flat_map<GroupId, uint32_t> inactive_epochs;  // Installed then, and above the active one.
   bool is_move_unconfirmed = false;  // It, or a clone of it, waits at another location.
   Availability availability = Availability::kUnknown;
   bool has_been_reachable = false;  // In this term.

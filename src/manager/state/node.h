@@ -48,6 +48,7 @@ struct Node {
   uint32_t protocol_version = 0;  // Of the control protocol. Release 1.0.0 has 1.
   bool confirms_access_changes = false;
   bool accepts_repair_delegations = false;
+  bool answers_commit_queries = false;
   TimePoint last_contact_time;
   bool is_silent = false;
   TimePoint last_outage_time;  // When it returned from a silence.

@@ -1,0 +1,68 @@
+#include "manager/groups/node_witnesses.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/simulation_hooks.h"
+#include "manager/health/drive_witnesses.h"
+
+namespace twinblock::manager {
+
+void NodeWitnesses::start_query(const Group& group, Query& query) {
+  query.deadline = state_.get_time() + kNodeSilenceThreshold;
+  for (const auto& [id, volume] : group.volumes) {
+    for (const Attachment* attachment : volume->attachments) {
+      Node* node = attachment->node;
+      if (node == nullptr || node->is_silent || !node->answers_commit_queries ||
+          !query.awaited_nodes.insert(node->id).second)
+        continue;
+      for (const pb::Replica& replica : group.get_active().replicas()) {
+        pb::ObservedCommit& commit = *node->requests.add_commit_queries();
+        commit.set_group_id(to_integer(group.get_id()));
+        commit.set_incarnation(replica.incarnation());
+      }
+      outbox_.send_delta(*node);
+    }
+  }
+}
+
+bool NodeWitnesses::poll_nodes(const Group& group, const pb::GroupRecord& next) {
+  if (next.phase() != pb::GROUP_PHASE_MERGING || !group.acknowledges_writes() ||
+      !std::ranges::all_of(next.replicas(), &pb::Replica::is_unproven))
+    return true;
+  Query& query = queries_[group.get_id()];
+  if (query.epoch != next.epoch()) start_query(group, query = {.epoch = next.epoch()});
+  if (query.awaited_nodes.empty() || state_.get_time() >= query.deadline) {
+    queries_.erase(group.get_id());
+    return true;
+  }
+  state_.wake_group_at(group, query.deadline);
+  return false;
+}
+
+void NodeWitnesses::handle_report(const Node& node, const pb::NodeReport& report) {
+  std::set<GroupId> answered_ids;
+  for (const pb::ObservedCommit& commit : report.observed_commits()) {
+    const auto query = queries_.find(GroupId{commit.group_id()});
+    if (query == queries_.end()) continue;
+    if (query->second.awaited_nodes.erase(node.id) > 0) answered_ids.insert(query->first);
+    if (!answered_ids.contains(query->first)) continue;
+    Group& group = state_.groups.at(query->first);
+    state_.wake_group(group);
+    for (ReplicaAssignment& member : group.assignments) {
+      const pb::CommitWitness& known = member.stored->node_witness();
+      if (member.replica == nullptr || member.replica->incarnation() != commit.incarnation() ||
+          commit.commit_sequence() <= get_retained_sequence(member.drive->history, commit.incarnation()) ||
+          (known.incarnation() == commit.incarnation() &&
+           commit.commit_sequence() <= known.commit_sequence()))
+        continue;
+      mark_coverage("manager_node_witness");
+      spdlog::warn("group {} on target {} lacks commit {}, which node {} has seen", commit.group_id(),
+                   member.replica->target_name(), commit.commit_sequence(), node.name);
+      pb::CommitWitness& witness = *state_.edit_assignment(group, member).mutable_node_witness();
+      witness.set_incarnation(commit.incarnation());
+      witness.set_commit_sequence(commit.commit_sequence());
+    }
+  }
+}
+
+}  // namespace twinblock::manager
