@@ -79,10 +79,23 @@ struct StoreState {
     space_changes.notify_all();
     checkpoint_progress.notify_all();
   }
+  bool is_covered_by_overlays(const BlockRange& range) const {
+    const Segment* segment = map.find_segment(range.segment);
+    for (uint32_t block = range.first_block; block < range.get_end_block();) {
+      if (segment == nullptr) return false;
+      auto cursor = segment->active.extents.find(block);
+      if (!cursor.starts_before(block + 1)) cursor = segment->frozen.extents.find(block);
+      if (!cursor.starts_before(block + 1)) return false;
+      block = cursor->get_end_block();
+    }
+    return true;
+  }
   void report_damage(const BlockRange& range) {
     ++counters.damaged_page_count;
     has_unreplaced_damaged_page = true;
     map.mark_block_count_inexact();
+    // The log has replaced every entry of the page, so no block becomes suspect.
+    if (is_covered_by_overlays(range)) return;
     for (Operation* operation : order.list_operations())
       operation->has_damaged_metadata |= operation->overlaps(range);
     if (damage_callback) damage_callback(range.segment.group_id);
