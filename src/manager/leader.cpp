@@ -492,8 +492,8 @@ class Leader final : public TermHandler {
     TWINBLOCK_CO_RETURN_IF_ERROR(build_target_set().check_request(request));
     co_await sleep_until(context_.environment, start_time_ + kStalenessDetectionTime);
     if (has_unknown_volumes(state_) ||
-        (!state_.quorum.is_metadata_verified && request.recover_metadata().allow_missing_targets() &&
-         !state_.shards.empty())) {
+        ((!state_.quorum.is_metadata_verified || find_lost_metadata_problem(state_)) &&
+         request.recover_metadata().allow_missing_targets() && !state_.shards.empty())) {
       context_.sessions.request_metadata_recovery();
       co_await sleep_for(context_.environment, kRequestTimeout);
     }

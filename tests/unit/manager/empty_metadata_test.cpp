@@ -26,6 +26,8 @@ TEST_F(EmptyMetadataTest, AttachedNodeMakesTheClusterUnavailable) {
   for (const char* command : {"fence_whole_node { name: 'a' }", "stop_cluster {}", "list_volumes {}",
                               "revoke_credential { certificate_serial: 12345 }"})
     EXPECT_EQ(run_admin(command).get_code(), ErrorCode::kUnavailable) << command;
+  expect_admin("recover_metadata { allow_missing_targets: true }");
+  expect_admin("list_volumes {}");
 }
 
 TEST_F(EmptyMetadataTest, StopFailsWithoutAnyDrive) {
