@@ -95,13 +95,18 @@ Task<uint64_t> Checkpointer::select_zones_to_evacuate(bool is_space_short) {
   // Each zone that data takes is lost to the log.
   zones.set_should_fill_holes(missing_count > 0 ||
                               zones.get_slot_zone_count() > state_.geometry.zone_count / 2);
-  // On a full file system, copying a zone that is nearly all live would take long and gain little.
+  // On a full file system, copying a zone that is nearly all live to a free one would take long and gain
+  // little.
   const uint32_t max_live_count = slots_per_zone - (zones.is_backing_exhausted() ? slots_per_zone / 8 : 1);
 
+  uint32_t retained_count = zones.get_retained_zone_count();
   uint64_t selected_count = 0;
   auto fullest = candidates.end();
   for (auto candidate = candidates.begin(); candidate != candidates.end(); ++candidate) {
-    if ((excess_garbage_count <= 0 && missing_count <= 0) || candidate->live_count > max_live_count) break;
+    if (excess_garbage_count <= 0 && missing_count <= 0) break;
+    if (candidate->live_count > max_live_count &&
+        zones.get_hole_count() < selected_count + candidate->live_count)
+      break;
     const ZoneAllocator::Zone& zone = zones.get_zone(candidate->zone);
     const TimePoint retry_time = zone.evacuation_retry_time;
     if (zone.state != ZoneState::kLog || state_.environment.get_time() < retry_time) continue;
@@ -133,6 +138,16 @@ Task<uint64_t> Checkpointer::select_zones_to_evacuate(bool is_space_short) {
     missing_count -= slots_per_zone - (selected_count <= zones.get_hole_count() ? 0 : candidate->live_count);
     mark_coverage("store_evacuation");
     co_await pacer_.add_work(20 * kMapEntryCost);
+  }
+  // The log gets a slot zone for each retained zone, which can then become one.
+  for (; retained_count > 0; --retained_count) {
+    const uint32_t zone = zones.find_reclaimable_slot_zone();
+    if (zone == 0 || zones.get_hole_count() < selected_count + slots_per_zone ||
+        budget.get_evacuation_limit() < slots_per_zone)
+      break;
+    zones.mark_evacuating(zone);
+    selected_count += zones.get_zone(zone).count_used_slots();
+    budget.reserved_slot_count = selected_count;
   }
   co_return selected_count;
 }

@@ -9,6 +9,8 @@ namespace {
 
 // Slots leave this many zones to the log, as long as there are holes.
 constexpr uint32_t kMinFreeZoneCount = 4;
+// The smallest log reserve, and the zones that are kept for repairs.
+constexpr uint32_t kKeptBackedZoneCount = 40;
 
 uint32_t count_slots(const SlotBitmap& bitmap) {
   uint32_t count = 0;
@@ -164,8 +166,26 @@ uint32_t ZoneAllocator::allocate_log_zone() {
   return tail_zones_.emplace_back(take_free_zone(ZoneState::kLogTail));
 }
 
+uint32_t ZoneAllocator::find_reclaimable_slot_zone() const {
+  const auto& zones = zones_by_hole_count_[to_integer(SlotUse::kData)];
+  const auto entry = std::find_if(zones.rbegin(), zones.rend(), [&](const auto& candidate) {
+    const auto block =
+        unaligned_blocks_.lower_bound(get_sector_at(geometry_.get_zone_offset(candidate.second)));
+    return zones_[candidate.second].evacuation_retry_time == TimePoint() &&
+           (block == unaligned_blocks_.end() || geometry_.get_zone(*block) != candidate.second);
+  });
+  return entry == zones.rend() ? 0 : entry->second;
+}
+
 void ZoneAllocator::mark_evacuating(uint32_t zone) {
-  TWINBLOCK_CHECK(zones_[zone].state == ZoneState::kLog);
+  if (zones_[zone].state == ZoneState::kSlots) {
+    const uint32_t hole_count = get_zone_hole_count(zones_[zone]);
+    zones_by_hole_count_[to_integer(zones_[zone].use)].erase({hole_count, zone});
+    hole_count_ -= hole_count;
+    --slot_zone_count_;
+  } else {
+    TWINBLOCK_CHECK(zones_[zone].state == ZoneState::kLog);
+  }
   zones_[zone].state = ZoneState::kEvacuating;
   evacuating_zones_.resize(zones_.size());
   evacuating_zones_[zone] = true;
@@ -194,6 +214,14 @@ void ZoneAllocator::truncate_tail() {
     zone.state = ZoneState::kLog;
     zone.is_needed_for_replay = true;
   }
+}
+
+// The log keeps twice its reserve, or a similar share of a file that cannot grow.
+bool ZoneAllocator::can_add_slot_zone() const {
+  const uint32_t backed_count = get_backed_zone_count();
+  const uint32_t kept_count = std::max(backed_count / 16, std::min(backed_count / 4, kKeptBackedZoneCount));
+  if (is_backing_exhausted_ && slot_zone_count_ + kept_count >= backed_count) return false;
+  return slot_zone_count_ + 1 + 2 * geometry_.log_zone_count < geometry_.zone_count;
 }
 
 uint32_t ZoneAllocator::open_slot_zone(SlotUse use) {

@@ -20,7 +20,7 @@ enum class ZoneState : uint8_t {
   kFree,
   kLogTail,     // Needed for replay.
   kLog,         // Holds records of which only some data blocks are still live.
-  kEvacuating,  // A log zone whose live blocks the running checkpoint moves into slots.
+  kEvacuating,  // A zone whose live blocks the running checkpoint moves into slots.
   kSlots,
 };
 
@@ -91,7 +91,10 @@ class ZoneAllocator {
   // Turns a log zone into a slot zone whose holes are its garbage, if its blocks are aligned and merged.
   // Call only before a checkpoint changes any reference.
   bool try_convert_to_slots(uint32_t zone);
+  // Also for a slot zone, under the same condition.
   void mark_evacuating(uint32_t zone);
+  // The emptiest slot zone in which evacuation has found no damage, or 0.
+  uint32_t find_reclaimable_slot_zone() const;
   bool is_evacuating(Sector sector) const {
     const uint32_t zone = geometry_.get_zone(sector);
     return zone < evacuating_zones_.size() && evacuating_zones_[zone];
@@ -132,10 +135,7 @@ class ZoneAllocator {
   uint32_t get_zone_hole_count(const Zone& zone) const {
     return geometry_.get_slots_per_zone() - zone.reserved_count;
   }
-  // Whether the log would keep twice its reserve.
-  bool can_add_slot_zone() const {
-    return slot_zone_count_ + 1 + 2 * geometry_.log_zone_count < geometry_.zone_count;
-  }
+  bool can_add_slot_zone() const;
   Zone& get_restored_zone(uint32_t zone);
   uint32_t take_free_zone(ZoneState state);
   uint32_t open_slot_zone(SlotUse use);

@@ -116,8 +116,8 @@ bool Disk::reserve_space(uint64_t offset_bytes, uint64_t size_bytes) {
   const auto range = boost::icl::interval<uint64_t>::right_open(
       offset_bytes / kPageSize, (offset_bytes + size_bytes + kPageSize - 1) / kPageSize);
   if (boost::icl::contains(allocated_pages_, range)) return true;
-  if (!faults.is_full) allocated_pages_.add(range);
-  return !faults.is_full;
+  if (!(faults.is_full || get_allocated_bytes() >= faults.max_allocated_bytes)) allocated_pages_.add(range);
+  return !(faults.is_full || get_allocated_bytes() >= faults.max_allocated_bytes);
 }
 
 void Disk::release_space(uint64_t offset_bytes, uint64_t size_bytes) {

@@ -21,6 +21,7 @@ struct DiskFaults {
   uint64_t bytes_per_second = 0;  // Of all writes together. 0 is unlimited.
   bool is_hung = false;           // No operation completes until this is cleared.
   bool is_full = false;           // Allocating, or writing to unallocated space, fails with kNoSpace.
+  uint64_t max_allocated_bytes = UINT64_MAX;  // From this size on, as with is_full.
   // The next so many operations fail with kIoError. A failed write stores a random subset of its sectors, and
   // a failed sync (or write_durably) loses a random subset of the sectors that it should have made durable.
   uint32_t failing_read_count = 0;

@@ -140,7 +140,8 @@ Task<> MapMerger::merge_segment(Segment& segment) {
         if (state_.pages.find_page(*leaf).empty()) co_await load_pages(segment, index, is_evacuating_);
         page = state_.pages.find_page(*leaf);
         // A damaged page may verify after a restart, and would then refer to the zones that are freed now.
-        is_changed = is_changed || has_evacuating_block(page) || state_.pages.needs_rewrite(*leaf);
+        is_changed = is_changed || has_evacuating_block(page) || state_.pages.needs_rewrite(*leaf) ||
+                     state_.zones.is_evacuating(leaf->get_sector());
       }
       if (!is_changed) {
         if (!output_.empty()) co_await write_output(1);

@@ -46,6 +46,33 @@ TEST_F(EvacuationDamageTest, CorruptBlocksAreMarkedAndLeaveSpaceForOverwrites) {
   }
 }
 
+// The parameter is the percentage of the file system that is live data.
+class CorruptSparseFileTest : public testing::TestWithParam<uint32_t> {};
+
+TEST_P(CorruptSparseFileTest, OverwritesFitOnAFullFileSystem) {
+  constexpr uint64_t kFileSystemBytes = 400 << 20;
+  StoreHarness harness(uint64_t{16} << 30, {}, kBlockSize);
+  sim::Disk& disk = *harness.disk;
+  disk.faults.max_allocated_bytes = kFileSystemBytes;
+  const uint32_t range_count = kFileSystemBytes / kBlockSize * GetParam() / 100 / 64;
+  for (uint32_t index = 0; index < range_count; ++index) harness.write({index * 64, 64, 1});
+  harness.simulation.run_for(3s);
+  for (uint32_t block = 0; block < range_count * 64; block += 50) {
+    harness.read(block);
+    disk.flip_bit(disk.statistics.last_read_offset_bytes);
+  }
+  Random random(1);
+  for (uint64_t version = 2; version < 1500; ++version)
+    ASSERT_TRUE(
+        harness.try_write({static_cast<uint32_t>(random.draw_below(range_count)) * 64, 64, version}).is_ok())
+        << version;
+  harness.restart();
+  for (uint32_t index = 0; index < range_count; ++index)
+    ASSERT_GE(harness.read(index * 64, 64).data.size(), 62 * kBlockSize);
+}
+
+INSTANTIATE_TEST_SUITE_P(Fills, CorruptSparseFileTest, testing::Values(64, 68, 80));
+
 // The drive is 99% full, and each of its zones has an unreadable block.
 class ExhaustedZonesTest : public EvacuationDamageTest {
  public:
