@@ -297,7 +297,9 @@ Task<> NvmeQueue::execute_connect(nvme::Command command, nvme::ConnectData data)
   is_connecting_ = false;
   if (result.should_close) co_return close_after_replies();
   if (result.controller == nullptr || is_closed()) {
-    send_response(command.command_id, result.status, result.error_location);
+    // The controller of an IO queue may have expired. Without a retry, Linux would remove it and fail its IO.
+    const bool is_io_queue = command.dword10 >> 16 != 0;
+    send_response(command.command_id, result.status, result.error_location, is_io_queue);
     co_return;
   }
   queue_id_ = command.dword10 >> 16;
@@ -353,12 +355,13 @@ void NvmeQueue::complete_command(const nvme::Command& command, nvme::CommandResu
   send_response(command.command_id, result.status, result.value);
 }
 
-void NvmeQueue::send_response(uint16_t command_id, nvme::StatusCode status, uint64_t value) {
+void NvmeQueue::send_response(uint16_t command_id, nvme::StatusCode status, uint64_t value,
+                              bool allows_retry) {
   if (controller_ != nullptr) controller_->get_command_ids().record_completion(queue_id_, command_id);
   // The client library has already retried, and a failed write may have landed, so the host must not retry.
   // The status of the other command of a fused pair decides whether the pair may be retried.
-  const bool is_final = status != nvme::kSuccess && status != nvme::kTransientTransportError &&
-                        status != nvme::kFusedCommandFailed;
+  const bool is_final = !allows_retry && status != nvme::kSuccess &&
+                        status != nvme::kTransientTransportError && status != nvme::kFusedCommandFailed;
   send_pdu(nvme::ResponsePdu{
       .header = {.type = nvme::kResponseCapsule},
       .completion = {.value = value,

@@ -21,7 +21,8 @@ class NvmeQueue final : public Connection {
   const Export* get_export() const override {
     return controller_ ? controller_->get_export().get() : nullptr;
   }
-  void send_response(uint16_t command_id, nvme::StatusCode status, uint64_t value = 0);
+  void send_response(uint16_t command_id, nvme::StatusCode status, uint64_t value = 0,
+                     bool allows_retry = false);
 
  private:
   // A command with the data that has arrived for it. It is complete when `data` has `size_bytes`.
