@@ -10,6 +10,7 @@
 #include "frontend/daemon/write_record_file.h"
 #include "frontend/nbd/nbd_device.h"
 #include "frontend/nvme_tcp/peer_filter.h"
+#include "frontend/nvme_tcp/sector_receive.h"
 #include "frontend/ublk/ublk_device.h"
 
 namespace twinblock {
@@ -17,7 +18,10 @@ namespace {
 
 struct FilteredListener final : Listener {
   FilteredListener(UringEnvironment& environment, Network::AcceptCallback callback)
-      : filter(environment, std::move(callback)) {}
+      : filter(environment, [callback = std::move(callback)](std::unique_ptr<Stream> stream) {
+          nvme::enable_sector_receive(*stream);
+          callback(std::move(stream));
+        }) {}
 
   std::string get_address() const override { return listener->get_address(); }
 
@@ -89,7 +93,10 @@ class LinuxPlatform final : public DaemonPlatform {
   }
 
   std::unique_ptr<Stream> adopt_socket(const pb::ConnectionState& state) override {
-    return environment_.adopt_socket(FileDescriptor(state.file_descriptor()), to_bytes(state.unread_input()));
+    auto stream =
+        environment_.adopt_socket(FileDescriptor(state.file_descriptor()), to_bytes(state.unread_input()));
+    if (state.has_nvme()) nvme::enable_sector_receive(*stream);
+    return stream;
   }
 
   std::unique_ptr<KernelDevice> make_device(const pb::ExportRecord& record,

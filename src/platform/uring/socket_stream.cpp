@@ -241,7 +241,9 @@ void SocketStream::receive() {
                   : MutableByteSpan(context_.receive_buffer).subspan(kept_bytes);
   // With many nearly idle connections the handler is not cached. The system call hides the misses.
   prefetch_object(handler_, kPrefetchedHandlerBytes);
-  const ssize_t result = recv(socket_.get(), space.data(), space.size(), MSG_DONTWAIT);
+  const ssize_t result = receive_function_ != nullptr
+                             ? receive_function_(socket_.get(), input_, space)
+                             : recv(socket_.get(), space.data(), space.size(), MSG_DONTWAIT);
   if (result == 0) return report_close({ErrorCode::kUnavailable, "the peer closed the connection"});
   if (result < 0) {
     may_have_lost_output_ = errno != EAGAIN;

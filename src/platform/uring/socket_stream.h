@@ -17,6 +17,9 @@ class SocketStream final : public Stream {
   SocketStream(LoopContext& context, FileDescriptor socket, ByteSpan unconsumed_input);
   ~SocketStream() override;
 
+  // Replaces recv(). `unconsumed_bytes` precede those that it receives.
+  using ReceiveFunction = ssize_t (*)(int socket, ByteSpan unconsumed_bytes, MutableByteSpan space);
+  void set_receive_function(ReceiveFunction function) { receive_function_ = function; }
   // Invalid, with errno set, on failure.
   FileDescriptor duplicate_socket() const { return FileDescriptor(fcntl(socket_.get(), F_DUPFD_CLOEXEC, 0)); }
 
@@ -68,6 +71,7 @@ class SocketStream final : public Stream {
 
   LoopContext& context_;
   FileDescriptor socket_;
+  ReceiveFunction receive_function_ = nullptr;
   StreamHandler* handler_ = nullptr;
   bool is_receiving_ = true;
   bool is_readable_ = false;

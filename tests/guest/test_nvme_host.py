@@ -1,0 +1,37 @@
+"""Defects and timeouts of Linux's NVMe/TCP host that the daemon and its package work around."""
+
+import pytest
+
+from systemd_node import SystemdNode
+
+
+@pytest.mark.parametrize("image", ["6.1"], indirect=True)
+def test_xfs_overwrites_its_large_folios_on_a_local_export(image, cluster, node):
+    device = node.attach_device(cluster.create_volume("volume", "512M"), "nvme-tcp")
+    # Readahead creates the large folios.
+    node.run_script(
+        f"""
+        mkfs.xfs -q {device}
+        mount {device} /media
+        cd /media
+        head -c 512K /dev/urandom >/run/pattern
+        truncate -s 512K $(seq 24)
+        cat * >/dev/null
+        for file in *; do cat /run/pattern 1<>$file; done
+        sync -f .
+        echo 1 >/proc/sys/vm/drop_caches
+        for file in *; do cmp /run/pattern $file; done
+        """
+    )
+
+
+@pytest.mark.extended
+def test_command_that_waits_for_a_limit_outlasts_the_default_timeout(cluster, start_nodes):
+    (node,) = start_nodes(1, SystemdNode)
+    node.start_daemon()
+    node.run_script("echo 1 >/sys/module/nvme_core/parameters/io_timeout")
+    device = node.attach_device(cluster.create_volume("volume"), "nvme-tcp")
+    node.run_script("udevadm settle")
+    cluster.run("volume", "update", "volume", bandwidth_limit="64K")
+    node.run_script(f"dd if=/dev/urandom of={device} bs=1M count=2 oflag=direct")
+    assert "error recovery" not in node.run_script("dmesg")
