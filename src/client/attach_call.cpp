@@ -18,10 +18,10 @@ constexpr Duration kMaxCommitTime = 20s;
 constexpr Duration kMaxContactDelay = 4s;
 
 // The caller takes a refused resume as the end of its old attachment, so it waits for a leader that can
-// decide. A corrupt TLS record gives the same error as a refused credential.
+// decide. kBusy is an overload. A corrupt TLS record gives the same error as a refused credential.
 bool should_retry_resume(ErrorCode code, int retry_count) {
   constexpr int kMaxDenialRetryCount = 5;
-  return code == ErrorCode::kUnavailable ||
+  return code == ErrorCode::kUnavailable || code == ErrorCode::kBusy ||
          (code == ErrorCode::kPermissionDenied && retry_count < kMaxDenialRetryCount);
 }
 

@@ -91,5 +91,17 @@ TEST_F(PartialResumeTest, ReportsNoOtherFenceBeforeItIsComplete) {
   EXPECT_EQ(wait_for(start_io(client_->node->detach_by_id(resumed_id, volume_id))), ErrorCode::kTimeout);
 }
 
+TEST_F(PartialResumeTest, WaitsForAManagerThatIsAtItsRequestLimit) {
+  const AttachmentId resumed_id = resume_attachment()->get_id();
+  const VolumeId volume_id{client_->volume->get_volume_state().volume().volume_id()};
+  for (int count = 0; count < 1 << 16; ++count) start_io(client_->node->detach_by_id(resumed_id, volume_id));
+  ASSERT_EQ(wait_for(start_io(client_->node->detach_by_id(resumed_id, volume_id))), ErrorCode::kBusy);
+  EXPECT_EQ(wait_for(start_attach(*client_, {.volume_name = "data",
+                                             .attach_timeout = 60s,
+                                             .resumed_attachment_id = client_->volume->get_id(),
+                                             .returns_before_fence = true})),
+            ErrorCode::kOk);
+}
+
 }  // namespace
 }  // namespace twinblock
