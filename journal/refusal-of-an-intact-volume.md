@@ -28,3 +28,12 @@ gone backwards.
 
 A hash table access for each log entry and each reply. A rollback of the volume's own commits is still refused, whoever
 made them, and so is one to before the target's last start.
+
+## Not fixed
+
+An attachment still refuses its intact volume in two cases, which `KnownIssueOfRollbackGuard` shows. No fix was tried in code.
+
+- A restored mirror merges with one that has a corrupt, unsettled block of another volume. The group record names the first damaged commit
+  and not its volumes, which the targets would have to report.
+- It is out of contact for more merges than the group record lists. Its own newest block is no substitute for that list, because a write with a
+  lower version can be in a later commit.

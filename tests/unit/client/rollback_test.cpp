@@ -1,4 +1,6 @@
 // C5: an attachment refuses replicas that have gone backwards, also when the manager cannot know.
+#include <gtest/gtest-spi.h>
+
 #include "manager/metadata.pb.h"
 #include "unit/client/client_fixture.h"
 
@@ -69,6 +71,25 @@ class RollbackTest : public ClientTest {
     simulation_.run_for(5s);
   }
 
+  // Returns two names, and sets mirrors_ to their targets.
+  std::pair<std::string, std::string> create_volumes_in_one_group() {
+    std::map<uint32_t, std::string> names_by_group;
+    std::string name;
+    pb::GroupRecord group;
+    do {
+      TWINBLOCK_CHECK(names_by_group.size() < 1000);
+      name = fmt::format("volume-{}", names_by_group.size());
+      create_volume(name, 1 << 20);
+      group = show_volume(name).groups(0);
+    } while (names_by_group.try_emplace(group.group_id(), name).second);
+    mirrors_.clear();
+    for (Target& target : targets_) {
+      if (std::ranges::count(group.replicas(), target.process.get_name(), &pb::Replica::target_name) > 0)
+        mirrors_.push_back(&target);
+    }
+    return {names_by_group.at(group.group_id()), name};
+  }
+
   ErrorCode get_read_result(Client& client, uint64_t offset_bytes = 0) {
     read_bytes(client, offset_bytes);
     return statuses_.back()->get_code();
@@ -117,21 +138,8 @@ TEST_P(RollbackModeTest, AcceptsMirrorsThatLostOnlyAWriteOfAnotherVolume) {
 }
 
 TEST_F(RollbackTest, RefusesOnlyTheVolumeThatLostAWriteInAGroupOfSeveral) {
-  std::map<uint32_t, std::string> names_by_group;
-  std::string name;
-  pb::GroupRecord group;
-  do {
-    ASSERT_LT(names_by_group.size(), 1000);
-    name = fmt::format("volume-{}", names_by_group.size());
-    create_volume(name, 1 << 20);
-    group = show_volume(name).groups(0);
-  } while (names_by_group.try_emplace(group.group_id(), name).second);
-  mirrors_.clear();
-  for (Target& target : targets_) {
-    if (std::ranges::count(group.replicas(), target.process.get_name(), &pb::Replica::target_name) > 0)
-      mirrors_.push_back(&target);
-  }
-  Client& client = attach(kExclusive, 10s, names_by_group.at(group.group_id()));
+  const auto [first_name, name] = create_volumes_in_one_group();
+  Client& client = attach(kExclusive, 10s, first_name);
   const auto other = simulation_.run_task(client.node->attach({.volume_name = name}));
   ASSERT_EQ(write_bytes(client, 0, make_bytes(1)), ErrorCode::kOk);
   stop_manager_and_take_images();
@@ -255,6 +263,39 @@ TEST_P(DamagedSourceTest, RefusesARestoredMirrorThatHasMergedWithADamagedSource)
 }
 
 INSTANTIATE_TEST_SUITE_P(Commits, DamagedSourceTest, testing::Bool());
+
+using KnownIssueOfRollbackGuard = RollbackTest;
+
+TEST_F(KnownIssueOfRollbackGuard, AcceptsAMergeWhoseDamageIsInAnotherVolume) {
+  const auto [name, other_name] = create_volumes_in_one_group();
+  Client& client = attach(kExclusive, 10s, name);
+  Client& other = attach(kExclusive, 10s, other_name);
+  stop_manager_and_take_images();
+  ASSERT_EQ(write_bytes(other, 0, make_bytes(0x51)), ErrorCode::kOk);
+  other.process.pause();  // It would settle the write.
+  ASSERT_EQ(write_bytes(client, 0, make_bytes(1)), ErrorCode::kOk);
+  corrupt_block(1, 0x51);
+  restart_mirrors({0});
+  simulation_.run_for(20s);
+  ASSERT_TRUE(read_bytes(attach(kReadOnly, 10s, name), 0) == make_bytes(1));
+  const ErrorCode read_code = get_read_result(client);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_code, ErrorCode::kOk), "read_code");
+}
+
+TEST_F(KnownIssueOfRollbackGuard, AcceptsIntactMirrorsAfterMoreMergesThanTheRecordLists) {
+  Client& client = attach(kExclusive);
+  ASSERT_EQ(write_bytes(client, 0, make_bytes(1)), ErrorCode::kOk);
+  client.process.pause();
+  for (int restart_count = 0; restart_count < 20; ++restart_count) {
+    restart_mirrors({});
+    wait_until_healthy();
+  }
+  fabric_.reset_connections(client.process, manager_process_);
+  client.process.resume();
+  ASSERT_TRUE(read_bytes(attach(kReadOnly), 0) == make_bytes(1));
+  const ErrorCode read_code = get_read_result(client);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_code, ErrorCode::kOk), "read_code");
+}
 
 // The record lists the running incarnation of mirror 1 as a damaged source of another merge.
 class EarlierDamageTest : public RollbackTest {
