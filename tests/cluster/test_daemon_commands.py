@@ -70,17 +70,6 @@ def test_second_nvme_host_does_not_replace_a_lost_one_after_a_restart(cluster, d
     daemon.run("detach", "volume")
 
 
-def test_crash_between_the_connects_of_an_nvme_host_is_no_refusal(cluster, daemon):
-    export = daemon.attach(cluster.create_volume("volume"))
-    address = int(export["nvme_address"].rpartition(":")[2]), export["subsystem_nqn"]
-    admin_queue = NvmeQueue(*address, 0, 0xFFFF)
-    daemon.restart("crash")
-    # Linux 6.12 removes its controller at any error status, and retries after a closed connection.
-    with pytest.raises(ConnectionError) as error:
-        NvmeQueue(*address, 1, admin_queue.controller_id)
-    assert "error 0x" not in str(error.value)
-
-
 def test_interrupted_attach_preempts_nobody(cluster):
     daemon = Daemon(cluster)
     holder = connect_nbd(cluster.serve(cluster.create_volume("volume"), node="holder").get_uri())

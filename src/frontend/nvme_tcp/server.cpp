@@ -106,8 +106,6 @@ Task<NvmeServer::ConnectResult> NvmeServer::connect_queue(nvme::Command command,
 
   if (queue_id != 0) {
     std::shared_ptr<NvmeController> controller = find_controller(data.controller_id);
-    // Its admin queue may have been lost meanwhile, and a refusal would end the host's reconnects.
-    if (controller == nullptr && exported != nullptr) co_return {.should_close = true};
     if (controller == nullptr || subsystem_nqn == nvme::kDiscoveryNqn ||
         controller->get_export() != exported || controller->get_subsystem_nqn() != subsystem_nqn ||
         !controller->is_enabled()) {
