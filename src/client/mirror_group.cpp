@@ -36,6 +36,7 @@ void MirrorGroup::update(const pb::GroupRecord& record) {
   }
   membership_.is_serving = record.phase() == pb::GROUP_PHASE_SERVING && membership_.in_sync != 0;
   membership_.needs_exact_reads = !record.unrepaired_volume_ids().empty();
+  unrepaired_volume_ids_.assign(record.unrepaired_volume_ids().begin(), record.unrepaired_volume_ids().end());
   membership_.is_writable = membership_.is_serving && is_writable(record);
   for (const Replica& replica : previous_replicas) replica.connection->remove_replica();
   last_salvage_epoch_ = Epoch{record.last_salvage_epoch()};

@@ -92,6 +92,10 @@ class MirrorGroup {
   Epoch get_last_salvage_epoch() const { return last_salvage_epoch_; }
   const std::vector<pb::MergeSource>& get_recent_merge_sources() const { return recent_merge_sources_; }
   Epoch get_last_unlisted_merge_epoch() const { return last_unlisted_merge_epoch_; }
+  // See GroupRecord.unrepaired_volume_ids.
+  bool is_volume_unrepaired(VolumeId volume_id) const {
+    return std::ranges::count(unrepaired_volume_ids_, to_integer(volume_id)) > 0;
+  }
   // Whether it serves, and no replica is known to leave requests unanswered.
   bool is_responsive() const;
 
@@ -123,6 +127,7 @@ class MirrorGroup {
   Epoch last_salvage_epoch_{};
   Epoch last_unlisted_merge_epoch_{};
   std::vector<pb::MergeSource> recent_merge_sources_;
+  std::vector<uint64_t> unrepaired_volume_ids_;
 };
 
 // The groups in use by one node. A group exists for as long as a reference to it does.

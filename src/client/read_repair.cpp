@@ -140,10 +140,8 @@ Task<Status> delay_read_retry(const EpochContext& context) {
       "a replica must rejoin to drop a damaged write, which needs a manager");
 }
 
-Task<Status> repair_for_read(const EpochContext& context, BlockRange range, ReplicaViews& views,
-                             ResolvedParts& parts, RunBuffer& result) {
-  TWINBLOCK_CO_RETURN_IF_ERROR(co_await fetch_missing_data(context, range, true, views, parts));
-  TWINBLOCK_CO_RETURN_IF_ERROR(co_await write_parts(context, range, parts, false));
+Task<Status> finish_read(const EpochContext& context, BlockRange range, const ResolvedParts& parts,
+                         RunBuffer& result) {
   if (std::ranges::any_of(parts, &ResolvedPart::awaits_rejoin)) co_return co_await delay_read_retry(context);
   result = {.covered_block_count = range.block_count};
   for (const ResolvedPart& part : parts) {
@@ -151,6 +149,45 @@ Task<Status> repair_for_read(const EpochContext& context, BlockRange range, Repl
     result.data.append(part.data);
   }
   co_return Status();
+}
+
+Task<Status> repair_for_read(const EpochContext& context, BlockRange range, ReplicaViews& views,
+                             ResolvedParts& parts, RunBuffer& result) {
+  TWINBLOCK_CO_RETURN_IF_ERROR(co_await fetch_missing_data(context, range, true, views, parts));
+  TWINBLOCK_CO_RETURN_IF_ERROR(co_await write_parts(context, range, parts, false));
+  co_return co_await finish_read(context, range, parts, result);
+}
+
+// C6: completes a read whose repair a full drive has refused. It settles nothing.
+Task<Status> read_without_space(const EpochContext& context, BlockRange range, RunBuffer& result) {
+  mark_coverage("client_read_without_space");
+  ReplicaViews views;
+  {
+    ReplicaFanOut fan_out(context, range, &views);
+    fan_out.send(context.members.all, Opcode::kRead, ReadMode::kData);
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await fan_out);
+  }
+  ResolvedParts parts = resolve_parts(views, context.members, range, true);
+  TWINBLOCK_CO_RETURN_IF_ERROR(co_await fetch_missing_data(context, range, true, views, parts));
+  if (!context.is_current()) co_return ErrorCode::kStaleEpoch;
+  // F1: a fenced write must not take effect after a read has missed it.
+  parts = resolve_parts_without_space(views, context.members, range,
+                                      !context.group.is_volume_unrepaired(range.segment.volume_id));
+  // A syncing replica may omit only the data that all in_sync ones have.
+  for (const ReplicaMask mask :
+       {context.members.in_sync, static_cast<ReplicaMask>(~context.members.in_sync)}) {
+    RepairBatch batch;
+    for (const ResolvedPart& part : parts) {
+      if ((part.lagging_mask & mask) != 0) batch.add_part(part);
+    }
+    if (batch.mask == 0) continue;
+    ReplicaFanOut fan_out(context, range);
+    fan_out.get_header().flags |= kRequestMayOmitData;
+    fan_out.set_payload(to_span(batch.written_runs), batch.data);
+    fan_out.send(batch.mask & mask, Opcode::kRepairWrite);
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await fan_out);
+  }
+  co_return co_await finish_read(context, range, parts, result);
 }
 
 Task<Status> read_through_agent(const EpochContext& context, BlockRange range, RunBuffer& result) {
@@ -251,7 +288,12 @@ Task<Status> read_blocks(const EpochContext& context, BlockRange range, ReadKind
     for (ReplicaView& view : views)
       view.mode = view.mode == ReadMode::kData ? view.mode : ReadMode::kUnsettled;
   }
-  co_return co_await resolve_views(context, range, views, result);
+  Status status = co_await resolve_views(context, range, views, result);
+  if (status.get_code() != ErrorCode::kNoSpace || kind == ReadKind::kGrant) [[likely]]
+    co_return status;
+  status = co_await read_without_space(context, range, result);
+  if (status.get_code() != ErrorCode::kReservationConflict) co_return status;
+  co_return co_await read_through_agent(context, range, result);
 }
 
 Task<Status> repair_blocks(const EpochContext& context, BlockRange range, bool verify_data) {

@@ -68,6 +68,34 @@ ResolvedPart resolve_part(const ViewScanner& scanner, const ReplicaViews& views,
   return part;
 }
 
+// Every in_sync replica has the lowest of their versions or a higher one, and no higher one has been
+// acknowledged or read. Damage and loss follow their own rules.
+void select_lowest_version(const ViewScanner& scanner, const Membership& members, ResolvedPart& part) {
+  const ViewScanner::State* lowest = nullptr;
+  for (ReplicaMask rest = members.in_sync; rest != 0; rest &= rest - 1) {
+    const ViewScanner::State& state = scanner.get_state(std::countr_zero(rest));
+    if ((state.run.flags & (kRunDamaged | kRunSuspect | kRunLost)) != 0) return;
+    if (lowest == nullptr || is_newer(lowest->run, state.run)) lowest = &state;
+  }
+  if (lowest == nullptr) return;
+  ResolvedPart selected{.run = lowest->run, .data = lowest->data};
+  for (int index = 0; index < members.get_replica_count(); ++index) {
+    const BlockRun& run = scanner.get_state(index).run;
+    if (is_newer(run, selected.run) && (run.flags & (kRunUnsettled | kRunLost)) != kRunUnsettled) return;
+    if (is_newer(selected.run, run)) selected.lagging_mask |= to_mask(index);
+  }
+  part = selected;
+}
+
+// A probed read returns a settled version without these repairs too.
+void skip_optional_repairs(const ViewScanner& scanner, const Membership& members, ResolvedPart& part) {
+  if (!part.run.has_flag(kRunUnsettled)) part.lagging_mask &= members.in_sync;
+  for (int index = 0; index < members.get_replica_count(); ++index) {
+    const BlockRun& run = scanner.get_state(index).run;
+    if (run.flags == kRunDamaged && run.version == part.run.version) part.lagging_mask &= ~to_mask(index);
+  }
+}
+
 }  // namespace
 
 BlockRange clip_to_coverage(BlockRange range, const ReplicaViews& views, const Membership& members) {
@@ -113,6 +141,17 @@ ResolvedParts resolve_parts(const ReplicaViews& views, const Membership& members
   ResolvedParts parts;
   for (ViewScanner scanner(views, members, range); scanner.advance();) {
     parts.push_back(resolve_part(scanner, views, members, needs_data));
+  }
+  return parts;
+}
+
+ResolvedParts resolve_parts_without_space(const ReplicaViews& views, const Membership& members,
+                                          const BlockRange& range, bool may_skip_pending_writes) {
+  ResolvedParts parts;
+  for (ViewScanner scanner(views, members, range); scanner.advance();) {
+    ResolvedPart& part = parts.emplace_back(resolve_part(scanner, views, members, true));
+    if (may_skip_pending_writes) select_lowest_version(scanner, members, part);
+    skip_optional_repairs(scanner, members, part);
   }
   return parts;
 }

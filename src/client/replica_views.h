@@ -76,5 +76,9 @@ using ResolvedParts = boost::container::small_vector<ResolvedPart, 2>;
 // Fetches are requested for the data of every part if `needs_data`, and otherwise only for repairs.
 ResolvedParts resolve_parts(const ReplicaViews& views, const Membership& members, const BlockRange& range,
                             bool needs_data);
+// C6: the parts that a read may return with the fewest repairs. With `may_skip_pending_writes`, that can be
+// the version before a write that an in_sync replica lacks. Precondition: the in_sync views have mode kData.
+ResolvedParts resolve_parts_without_space(const ReplicaViews& views, const Membership& members,
+                                          const BlockRange& range, bool may_skip_pending_writes);
 
 }  // namespace twinblock

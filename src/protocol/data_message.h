@@ -66,6 +66,8 @@ enum RequestFlag : uint8_t {
   // L7, kWrite: gets kLockNotHeld unless the range lock is held.
   kRequestUnderRangeLock = 1 << 5,
   kRequestPreviousContent = 1 << 6,  // R7, kRead: returns the previous content of torn blocks.
+  // C6, kRepairWrite: a full syncing replica may store the versions without data. Earlier releases ignore it.
+  kRequestMayOmitData = 1 << 6,
   kRequestAcceptsVersion2 = 1 << 7,  // Only in version 1.
 };
 
@@ -121,7 +123,7 @@ enum ReplyFlag : uint8_t {
   // L8, with kLockNotHeld: the write has reached this replica before; or it cannot have been stored here.
   kReplyVersionReceived = 1 << 3,
   kReplyVersionNeverHeld = 1 << 4,
-  kReplyLeader = 1 << 5,  // T7, kToken: other writes wait until this one is settled.
+  kReplyLeader = 1 << 5,      // T7, kToken: other writes wait until this one is settled.
 };
 
 // With kStaleEpoch, the data is the target's active pb::GroupRecord, if it has a newer one (E1). With another

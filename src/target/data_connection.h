@@ -63,7 +63,8 @@ class DataConnection final : private StreamHandler {
   Task<> refuse_range_locked_write(RequestHeader header, Replica& replica, Version version);
   Task<> run_write(RequestHeader header, Replica& replica, RunSpan runs, ByteSpan data);
   Task<> answer_write_after_grant(RequestHeader header, Replica& replica, RunList runs);
-  Task<Status> check_superseded_write(RequestHeader header, Replica& replica);
+  Task<> run_omitting_write(RequestHeader header, Replica& replica, RunList runs, Buffer data);
+  Task<Status> check_superseded_write(RequestHeader header, Replica& replica, uint8_t refused_flags);
   Task<> run_read(RequestHeader header, Replica& replica, ReplyHeader reply);
   Task<> run_lock(RequestHeader header, Replica& replica);
   Task<> run_digest(RequestHeader header, Replica& replica);

@@ -50,6 +50,11 @@ bool has_old_token(const RequestHeader& header, RunSpan runs) {
       runs, [&](const BlockRun& run) { return get_token_epoch(run.version.get_token()) < header.epoch; });
 }
 
+// C6: a version without data supersedes no write, because the write would then lack its second copy.
+uint8_t get_omission_flag(Replica& replica) {
+  return replica.get_omitted_blocks().may_exist() && !replica.has_served_in_sync() ? kRunDamaged : 0;
+}
+
 Status check_probed_lock(const RequestHeader& header, const LockTable& locks, VolumeTable& volumes) {
   if ((header.flags & kRequestTryLock) == 0) return {};
   const auto holder = locks.find_holder(header.range);
@@ -133,6 +138,8 @@ void DataConnection::execute_request(DataRequest& request, Replica* replica) {
 void DataConnection::handle_write(DataRequest& request, Replica& replica) {
   const RequestHeader& header = request.header;
   LockTable& locks = replica.get_locks();
+  if (replica.get_omitted_blocks().is_storing(header.range))
+    return send_error(header, &replica, ErrorCode::kNotReady);
   if (header.opcode == Opcode::kLockedWrite && is_rule_enabled(ProtocolRule::kL3) &&
       !locks.find_token(header.range, get_holder(header))) {
     return send_error(header, &replica, ErrorCode::kLockNotHeld);
@@ -152,6 +159,10 @@ void DataConnection::handle_write(DataRequest& request, Replica& replica) {
   replica.note_write();
   locks.get_combiner().note_write(header.range);
   replica.record_versions(header.range.segment, to_span(request.runs));
+  if (header.opcode == Opcode::kRepairWrite && (header.flags & kRequestMayOmitData) != 0 &&
+      header.range.block_count <= kMaxDataBlockCount && replica.may_omit_repair_data()) {
+    return tasks_.spawn(run_omitting_write(header, replica, request.runs, Buffer(request.data)));
+  }
   tasks_.spawn(run_write(header, replica, to_span(request.runs), request.data));
 }
 
@@ -177,9 +188,11 @@ Task<> DataConnection::run_write(RequestHeader header, Replica& replica, RunSpan
   const auto outcome = co_await drive.get_store().write(header.range.segment, runs, data, write_class);
   Status status = check_store_result(header, replica, outcome.get_status());
   const bool is_superseded = status.is_ok() && *outcome != WriteOutcome::kApplied;
-  if (is_superseded && is_old) {
-    replica.get_revealed_blocks().record_superseded_write(header);
-    if (header.opcode == Opcode::kWrite) status = co_await check_superseded_write(header, replica);
+  if (is_superseded && is_old) replica.get_revealed_blocks().record_superseded_write(header);
+  if (is_superseded) {
+    const uint8_t refused_flags =
+        (is_old && header.opcode == Opcode::kWrite ? kRunLost : 0) | get_omission_flag(replica);
+    if (refused_flags != 0) status = co_await check_superseded_write(header, replica, refused_flags);
   }
   if (!status.is_ok()) co_return send_error(header, &replica, status);
   const uint8_t flags = (is_superseded ? kReplySuperseded : 0) |
@@ -192,16 +205,39 @@ Task<> DataConnection::run_write(RequestHeader header, Replica& replica, RunSpan
   }
 }
 
+Task<> DataConnection::run_omitting_write(RequestHeader header, Replica& replica, RunList runs, Buffer data) {
+  const MemoryReservation reservation(*this, replica, data.size());
+  const auto check_request = [&](const Status& status) {
+    TWINBLOCK_RETURN_IF_ERROR(check_store_result(header, replica, status));
+    return admit_request(shard_, peer_, header, &replica);
+  };
+  BlockStore& store = replica.get_drive().get_store();
+  Status status = check_request(
+      (co_await store.write(header.range.segment, to_span(runs), data, WriteClass::kRepair)).get_status());
+  if (status.get_code() == ErrorCode::kNoSpace && replica.may_omit_repair_data()) {
+    status = check_request(co_await replica.get_omitted_blocks().store_repair(
+        store, header.range, to_span(runs), data, check_request));
+  }
+  if (!status.is_ok()) co_return send_error(header, &replica, status);
+  if (has_old_token(header, to_span(runs))) replica.get_revealed_blocks().record_superseded_write(header);
+  send_reply(header, &replica, {});
+}
+
 // A write that lost against a lost block must not be acknowledged: nothing could read it back.
-Task<Status> DataConnection::check_superseded_write(RequestHeader header, Replica& replica) {
+Task<Status> DataConnection::check_superseded_write(RequestHeader header, Replica& replica,
+                                                    uint8_t refused_flags) {
   for (BlockRange range = header.range; range.block_count > 0;) {
     RunBuffer stored;
     const Status status = co_await replica.get_drive().get_store().read(range, ReadMode::kMetadata, stored);
     TWINBLOCK_CO_RETURN_IF_ERROR(check_store_result(header, replica, status));
-    if (std::ranges::any_of(stored.runs, [](const BlockRun& run) { return run.has_flag(kRunLost); })) {
+    uint8_t flags = 0;
+    for (const BlockRun& run : stored.runs) flags |= run.flags & refused_flags;
+    if ((flags & kRunLost) != 0) {
       co_return Status(ErrorCode::kDataLoss,
                        "the block is lost, and only a write with a new token replaces it");
     }
+    if (flags != 0)
+      co_return make_error(ErrorCode::kNoSpace, "drive {} is full", replica.get_drive().get_path());
     remove_prefix(range, stored.covered_block_count);
   }
   co_return Status();
@@ -217,10 +253,11 @@ Task<> DataConnection::answer_write_after_grant(RequestHeader header, Replica& r
   if (!status.is_ok()) co_return send_error(header, &replica, status);
   LockTable& locks = replica.get_locks();
   // A torn version supersedes nothing, because it may be rolled back (R7).
+  const uint8_t refused_flags = kRunLost | kRunTorn | get_omission_flag(replica);
   if (stored.covered_block_count < header.range.block_count ||
       has_newer_run(to_span(runs), header.range, to_span(stored.runs)) ||
       std::ranges::any_of(
-          stored.runs, [](const BlockRun& run) { return (run.flags & (kRunLost | kRunTorn)) != 0; })) {
+          stored.runs, [&](const BlockRun& run) { return (run.flags & refused_flags) != 0; })) {
     mark_coverage("t6_retry");
     locks.get_retried_writes().record_refusal(header.range, runs.front().version, locks.get_grant_count());
     co_return send_error(header, &replica, ErrorCode::kRetry);

@@ -241,7 +241,7 @@ Task<> Replica::prepare_damaged_replica(ReplicaContext& context) {
 Task<> Replica::join_group(ReplicaContext& context) {
   mark_coverage("replica_joined");
   copy_.reset();
-  has_unique_content_ = false;
+  has_unique_content_ = has_finished_copy_ = false;
   if (is_rule_enabled(ProtocolRule::kRejoinDropsLocks)) locks_.release_all();
   co_await retained_blocks_.load_unsettled_blocks(shard_.environment, context.store, group_id_);
   if (has_damage()) transition_to(DamageState::kResynchronizing);
@@ -384,6 +384,11 @@ Task<> Replica::run_copy() {
   start_reporting();
   if (should_inject_fault("delayed_copy")) co_await sleep_for(shard_.environment, 2s);
   co_await copy_->run(context, source_indexes);
+  while (omitted_blocks_.finish_copy_pass()) {
+    copy_ = std::make_unique<ReplicaCopy>(shard_.volumes.list_segments(group_id_));
+    co_await copy_->run(context, source_indexes);
+  }
+  has_finished_copy_ = true;
   retained_blocks_.clear();
   if (is_serving()) transition_to(DamageState::kIntact);
   co_await report_completion({});

@@ -14,6 +14,7 @@
 #include "io/task_scope.h"
 #include "target/drive_records.h"
 #include "target/lock_table.h"
+#include "target/recovery/omitted_blocks.h"
 #include "target/recovery/replica_copy.h"
 #include "target/recovery/replica_repair.h"
 #include "target/recovery/revealed_blocks.h"
@@ -65,6 +66,10 @@ class Replica : public AutoUnlinkHook {
   bool has_served_in_sync() const { return has_served_in_sync_; }
   bool admits_clients() const { return service_state_ >= ServiceState::kServingReads; }
   bool admits_client_writes() const { return service_state_ == ServiceState::kServingWrites; }
+  // C6: a replica that omits data must not be in_sync, nor about to become so.
+  bool may_omit_repair_data() const {
+    return admits_clients() && !has_served_in_sync_ && !has_finished_copy_;
+  }
   // Precondition of these three: is_serving().
   RepairDelegates& get_repair_delegates() const {
     TWINBLOCK_CHECK(is_serving());
@@ -84,6 +89,7 @@ class Replica : public AutoUnlinkHook {
   TargetDrive& get_drive() const { return drive_; }
   LockTable& get_locks() { return locks_; }
   RevealedBlocks& get_revealed_blocks() { return revealed_blocks_; }
+  OmittedBlocks& get_omitted_blocks() { return omitted_blocks_; }
   pb::ReplicaReport make_report() const;
   // Joins ShardContext::reporting_replicas.
   void start_reporting() {
@@ -160,6 +166,8 @@ class Replica : public AutoUnlinkHook {
   UnreadableBlockList unreadable_blocks_;
   RetainedBlocks retained_blocks_;
   RevealedBlocks revealed_blocks_{unreadable_blocks_};
+  OmittedBlocks omitted_blocks_;
+  bool has_finished_copy_ = false;   // Since the last join.
   bool has_unique_content_ = false;  // See pb::CopyComplete. Since the last join.
 
   pb::CopyPermission copy_permission_;

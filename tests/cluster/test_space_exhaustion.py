@@ -62,21 +62,6 @@ def test_full_file_system_does_not_fail_a_copy_on_write_file(start_cluster, exit
         assert error_number == errno.ENOSPC
 
 
-@known_issue("reads fail if their repairs exceed the reserve of a full drive", is_strict=False)
-def test_range_of_a_write_that_fits_on_only_one_mirror_is_readable(start_cluster):
-    cluster = start_cluster(targets=2, drive_size="32M", overcommit=10)
-    erase_cluster(cluster)
-    link_blank_drive(cluster.get_drive_path("target-1"), cluster.work_directory, 256 * MIB)
-    cluster.start()
-    handle = connect_nbd(cluster.serve(cluster.create_volume("data", "64M")).get_uri())
-    write_pattern(handle, "data", 24 * MIB)
-    assert get_error_number(lambda: handle.pwrite(b"x" * 16 * MIB, 24 * MIB)) == errno.ENOSPC
-    error_number = get_error_number(lambda: handle.pread(16 * MIB, 24 * MIB))
-    assert error_number in (0, errno.ENOSPC)
-    with expect_defect():
-        assert error_number == 0
-
-
 def test_recovery_restores_a_volume_change_that_full_drives_have_confirmed(start_cluster, exit_stack):
     cluster = start_cluster(targets=2)
     erase_cluster(cluster)

@@ -1,0 +1,95 @@
+#include "unit/target/recovery/full_drive_fixture.h"
+
+namespace twinblock::test {
+namespace {
+
+// Target 0 has also used its repair reserve.
+class FullDriveReadTest : public FullDriveTest {
+ protected:
+  FullDriveReadTest() {
+    for (uint32_t block = kLastMissingBlock + 1;; ++block) {
+      RawRequest request = make_write(block, take_version(), 'r');
+      request.header.opcode = Opcode::kRepairWrite;
+      if (call(0, request).header.code == ErrorCode::kNoSpace) break;
+      write({0, 1}, request);
+    }
+    simulation.run_for(1s);
+  }
+  void rejoin_full_replica() { activate_epoch({{1}, {0, record.epoch() + 1}}); }
+  void discard_blocks(uint32_t first_block, uint32_t block_count) {
+    RawRequest request = make_request(Opcode::kWrite, kWriter, first_block, block_count);
+    request.runs = {{.first_block = first_block,
+                     .block_count = block_count,
+                     .version = take_version(),
+                     .flags = kRunZero}};
+    write({0, 1}, request);
+  }
+  void free_space() { discard_blocks(0, kMissingBlockCount); }
+};
+
+TEST_F(FullDriveReadTest, ReturnsTheContentBeforeARefusedWriteUntilItsRepairFits) {
+  write({1}, make_write(kFirstMissingBlock, take_version(), 'n'), false);
+  EXPECT_EQ(read_as_client(kFirstMissingBlock), "zero");
+  EXPECT_EQ(read_block(0, kFirstMissingBlock), "unwritten");
+  free_space();
+  EXPECT_EQ(read_as_client(kFirstMissingBlock), "n");
+  EXPECT_EQ(read_block(0, kFirstMissingBlock), "n");
+}
+
+TEST_F(FullDriveReadTest, DoesNotReturnTheContentBeforeAFencedWriteThatMayStillBeRepaired) {
+  write({1}, make_write(kFirstMissingBlock, take_version(), 'n'), false);
+  record.add_unrepaired_volume_ids(to_integer(kOtherVolumeId));
+  activate_epoch({{0}, {1}});
+  EXPECT_EQ(read_as_client(kFirstMissingBlock), "zero");
+  record.add_unrepaired_volume_ids(to_integer(kVolumeId));
+  activate_epoch({{0}, {1}});
+  EXPECT_NE(read_as_client(kFirstMissingBlock), "zero");
+  free_space();
+  EXPECT_EQ(read_as_client(kFirstMissingBlock), "n");
+}
+
+TEST_F(FullDriveReadTest, SyncingReplicaStoresTheVersionThatAReadReturns) {
+  write({1}, make_write(kFirstMissingBlock, take_version(), 'n'), false);
+  rejoin_full_replica();
+  EXPECT_EQ(read_as_client(kFirstMissingBlock), "n");
+  EXPECT_EQ(read_as_client(kFirstMissingBlock), "n");
+  EXPECT_EQ(read_block(0, kFirstMissingBlock), "damaged");
+  free_space();
+  simulation.run_for(3s);
+  EXPECT_EQ(read_block(0, kFirstMissingBlock), "n");
+}
+
+TEST_F(FullDriveReadTest, VersionWithoutDataSupersedesNoWrite) {
+  const Version lower_version = take_version();
+  write({1}, make_write(kFirstMissingBlock, take_version(), 'n'), false);
+  rejoin_full_replica();
+  ASSERT_EQ(read_as_client(kFirstMissingBlock), "n");
+  EXPECT_EQ(call(0, make_write(kFirstMissingBlock, lower_version, 'l')).header.code, ErrorCode::kNoSpace);
+}
+
+TEST_F(FullDriveReadTest, CopyThatHasPassedAVersionWithoutDataDoesNotComplete) {
+  // This block stops the pass after it has compared the other one.
+  write({1}, make_write(kFirstMissingBlock, take_version(), 's'));
+  rejoin_full_replica();
+  permit_copy(0);
+  ASSERT_FALSE(wait_for_copy(0, 3s));
+  constexpr uint32_t kComparedBlock = 3000;
+  write({1}, make_write(kComparedBlock, take_version(), 'n'), false);
+  ASSERT_EQ(read_as_client(kComparedBlock), "n");
+  discard_blocks(kFirstMissingBlock, 1);
+  EXPECT_FALSE(wait_for_copy(0, 3s));
+  free_space();
+  EXPECT_TRUE(wait_for_copy(0));
+  EXPECT_EQ(read_block(0, kComparedBlock), "n");
+}
+
+TEST_F(FullDriveReadTest, CompleteCopyOmitsNoData) {
+  rejoin_full_replica();
+  copy_replica(0);
+  write({1}, make_write(kFirstMissingBlock, take_version(), 'n'), false);
+  EXPECT_NE(read_as_client(kFirstMissingBlock), "n");
+  EXPECT_EQ(read_block(0, kFirstMissingBlock), "unwritten");
+}
+
+}  // namespace
+}  // namespace twinblock::test
