@@ -124,6 +124,7 @@ enum ReplyFlag : uint8_t {
   kReplyVersionReceived = 1 << 3,
   kReplyVersionNeverHeld = 1 << 4,
   kReplyLeader = 1 << 5,      // T7, kToken: other writes wait until this one is settled.
+  kReplyOutOfSpace = 1 << 6,  // E4, kRead: the replica lacks the space for its merge.
 };
 
 // With kStaleEpoch, the data is the target's active pb::GroupRecord, if it has a newer one (E1). With another

@@ -311,6 +311,7 @@ Task<> DataConnection::run_read(RequestHeader header, Replica& replica, ReplyHea
   status = check_store_result(header, replica, status);
   if (!status.is_ok()) co_return send_error(header, &replica, status);
   reply.covered_block_count = content.covered_block_count;
+  if (replica.lacks_merge_space()) reply.flags |= kReplyOutOfSpace;
   const Token token = replica.get_revealed_blocks().record_read(header, to_span(content.runs));
   if (token != Token{}) reply.token = token;
   send_reply(header, &replica, reply, to_span(content.runs), content.data);

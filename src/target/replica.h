@@ -70,6 +70,9 @@ class Replica : public AutoUnlinkHook {
   bool may_omit_repair_data() const {
     return admits_clients() && !has_served_in_sync_ && !has_finished_copy_;
   }
+  bool lacks_merge_space() const {
+    return is_serving() && !admits_clients() && service_->context.is_out_of_space;
+  }
   // Precondition of these three: is_serving().
   RepairDelegates& get_repair_delegates() const {
     TWINBLOCK_CHECK(is_serving());

@@ -352,14 +352,31 @@ std::vector<TornBlock> list_torn_blocks_by_priority(const ReplicaContext& contex
   return blocks;
 }
 
+bool can_serve_instead(const ReplicaContext& context, const pb::Replica& replica) {
+  return &replica != &context.get_own_replica() && is_in_sync(replica) && !replica.has_damaged_map();
+}
+
 }  // namespace
 
+Task<bool> are_mirrors_full(ReplicaContext& context, SegmentId segment) {
+  const RequestHeader header{.opcode = Opcode::kRead,
+                             .read_mode = ReadMode::kUnsettled,
+                             .epoch = context.get_epoch(),
+                             .range = {segment, 0, 1}};
+  for (int index = 0; index < context.group.replicas_size(); ++index) {
+    if (!can_serve_instead(context, context.group.replicas(index))) continue;
+    const auto reply =
+        co_await context.agent.copy_client->call_replica(index, header, context.get_deadline());
+    if (!reply.is_ok() || (reply->header.flags & kReplyOutOfSpace) == 0) co_return false;
+  }
+  co_return true;
+}
+
 bool may_omit_data(const ReplicaContext& context, const BlockRun& run) {
-  const auto can_serve_instead = [&](const pb::Replica& replica) {
-    return &replica != &context.get_own_replica() && is_in_sync(replica) && !replica.has_damaged_map();
-  };
   return context.group.phase() == pb::GROUP_PHASE_MERGING &&
-         (run.has_flag(kRunUnsettled) || std::ranges::none_of(context.group.replicas(), can_serve_instead));
+         (run.has_flag(kRunUnsettled) || context.are_mirrors_full ||
+          std::ranges::none_of(context.group.replicas(),
+                               std::bind_front(can_serve_instead, std::cref(context))));
 }
 
 Task<Status> record_omitted_block(ReplicaContext& context, SegmentId segment, BlockRun run) {

@@ -11,7 +11,9 @@ namespace twinblock {
 // Whether a merge may continue without the data of `run`, which does not fit. A full drive must not keep its
 // group unavailable, so this holds for an unsettled block, and for any if no other replica can serve instead.
 bool may_omit_data(const ReplicaContext& context, const BlockRun& run);
-// Stores the version of such a block, unless this replica proves that it was never acknowledged.
+// Whether every replica that could serve instead has also run out of space in this merge.
+Task<bool> are_mirrors_full(ReplicaContext& context, SegmentId segment);
+// Stores the version of an omitted block, unless this replica proves that it was never acknowledged.
 Task<Status> record_omitted_block(ReplicaContext& context, SegmentId segment, BlockRun run);
 
 // For a copy or merge that finds one block damaged on its source. Stores an intact copy from elsewhere, or

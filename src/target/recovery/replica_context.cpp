@@ -145,7 +145,7 @@ Task<Status> ReplicaContext::store_runs(SegmentId segment, std::span<BlockRun> r
   const auto outcome = co_await store.write(segment, runs, data, write_class);
   if (!outcome.is_ok()) co_return outcome.get_status();
   if (*outcome == WriteOutcome::kSuperseded) mark_coverage("copy_superseded");
-  if (*outcome != WriteOutcome::kSuperseded && !data.empty()) is_out_of_space = false;
+  if (*outcome != WriteOutcome::kSuperseded && !data.empty()) is_out_of_space = are_mirrors_full;
   agent.counters.copied_bytes += data.size();
   co_return Status();
 }

@@ -68,7 +68,9 @@ struct ReplicaContext {
   int replica_index = 0;
   uint32_t copy_priority = 0;
   FailureStreak failures{};
-  bool is_out_of_space = false;        // A step has failed with kNoSpace, and no block data was stored since.
+  bool is_out_of_space = false;  // A step has failed with kNoSpace, and no block data was stored since.
+  bool are_mirrors_full =
+      false;  // E4: no other replica can complete the merge. It keeps is_out_of_space set.
   uint32_t disproved_source_mask = 0;  // See pb::CopyComplete.
   uint32_t rolled_back_source_mask = 0;
   bool has_unprovable_block = false;                             // R9: the automatic salvage has stopped.

@@ -195,6 +195,10 @@ Task<> ReplicaCopy::run_worker(Pass& pass) {
     } else {
       pass.source_position = source_position + 1;
       co_await context.wait_before_retry(status);
+      if (status.get_code() == ErrorCode::kNoSpace && context.group.phase() == pb::GROUP_PHASE_MERGING &&
+          co_await are_mirrors_full(context, key.range.segment)) {
+        context.are_mirrors_full = context.is_out_of_space = true;
+      }
       work.is_claimed = false;
     }
     pass.work_changes.notify_all();

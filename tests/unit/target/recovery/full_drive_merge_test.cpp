@@ -1,32 +1,9 @@
-#include <gtest/gtest-spi.h>
-
-#include "unit/target/recovery/recovery_fixture.h"
+#include "unit/target/recovery/full_drive_fixture.h"
 
 namespace twinblock::test {
 namespace {
 
-constexpr uint32_t kFirstMissingBlock = 5000;
-constexpr uint32_t kMissingBlockCount = 64;  // More than the repair reserve.
-constexpr uint32_t kLastMissingBlock = kFirstMissingBlock + kMissingBlockCount - 1;
-
-// The drive of target 0 is full.
-class FullDriveMergeTest : public RecoveryTest {
- protected:
-  FullDriveMergeTest() {
-    crash_target(0);
-    targets[0]->disks[0] = simulation.create_disk("small-drive", 4 << 20);
-    start_target(0);
-    activate_epoch({{0}, {1}});
-    for (uint32_t block = 0;; ++block) {
-      const RawRequest request = make_write(block, take_version(), 'a');
-      if (call(0, request).header.code == ErrorCode::kNoSpace) break;
-      write({0, 1}, request);
-    }
-  }
-  void write_to_mirror(bool is_settled) {
-    write({1}, make_write(kFirstMissingBlock, take_version(), 'n', kMissingBlockCount), is_settled);
-  }
-};
+class FullDriveMergeTest : public FullDriveTest {};
 
 TEST_F(FullDriveMergeTest, ReportsThatSettledBlocksDoNotFit) {
   write_to_mirror(true);
@@ -144,25 +121,41 @@ TEST_F(FullDriveMergeTest, BlocksThatAwaitSpaceDoNotDelayTheAcceptanceOfATornBlo
   EXPECT_EQ(read_block(0, kLastMissingBlock + 1), "unwritten");
 }
 
-class KnownIssueFullDrives : public RecoveryTest {};
-
-TEST_F(KnownIssueFullDrives, MergeOfTwoFullReplicasEnds) {
-  for (const int index : {0, 1}) {
-    crash_target(index);
-    targets[index]->disks[0] = simulation.create_disk(fmt::format("small-drive-{}", index), 4 << 20);
-    start_target(index);
-  }
-  activate_epoch({{0}, {1}});
-  for (const int index : {0, 1}) {
-    for (uint32_t block = index * kFirstMissingBlock;; ++block) {
-      const RawRequest request = make_write(block, take_version(), 'a');
-      if (call(index, request).header.code == ErrorCode::kNoSpace) break;
-      write({index}, request);
+// Each of targets 0 and 1 is full of settled blocks that the other lacks.
+class FullMirrorsMergeTest : public RecoveryTest {
+ protected:
+  FullMirrorsMergeTest() {
+    for (const int index : {0, 1}) {
+      crash_target(index);
+      targets[index]->disks[0] = simulation.create_disk(fmt::format("small-drive-{}", index), 4 << 20);
+      start_target(index);
+    }
+    activate_epoch({{0}, {1}});
+    for (const int index : {0, 1}) {
+      for (uint32_t block = index * kFirstMissingBlock;; ++block) {
+        const RawRequest request = make_write(block, take_version(), index == 0 ? 'a' : 'b');
+        if (call(index, request).header.code == ErrorCode::kNoSpace) break;
+        write({index}, request);
+      }
     }
   }
-  activate_epoch({{0}, {1}}, pb::GROUP_PHASE_MERGING);
-  const bool has_merged = wait_for_copy(0, 10s) || wait_for_copy(1, 10s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_merged), "has_merged");
+};
+
+TEST_F(FullMirrorsMergeTest, BothStoreTheVersionsThatDoNotFitAndServeReads) {
+  merge_replicas({{0}, {1}});
+  const std::vector<uint32_t> blocks{kMissingBlockCount * 4, kFirstMissingBlock + kMissingBlockCount * 4};
+  EXPECT_THAT(read_blocks(0, blocks), testing::ElementsAre("a", "damaged"));
+  EXPECT_THAT(read_blocks(1, blocks), testing::ElementsAre("damaged", "b"));
+  EXPECT_EQ(call(0, make_request(Opcode::kRepairingRead, kReader, blocks[0])).data,
+            std::string(kBlockSize, 'a'));
+  EXPECT_EQ(call(0, make_request(Opcode::kRepairingRead, kReader, blocks[1])).data,
+            std::string(kBlockSize, 'b'));
+}
+
+TEST_F(FullMirrorsMergeTest, NeitherOmitsDataWhileAThirdReplicaHasSpace) {
+  activate_epoch({{0}, {1}, {2}}, pb::GROUP_PHASE_MERGING);
+  EXPECT_TRUE(wait_for_copy(2));
+  EXPECT_FALSE(wait_for_copy(0, 3s) || wait_for_copy(1, 3s));
 }
 
 }  // namespace
