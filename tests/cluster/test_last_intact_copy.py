@@ -104,7 +104,10 @@ def test_half_write_over_the_last_intact_copy_leaves_a_readable_block(start_clus
         assert block in (OLD_BLOCK, NEW_BLOCK)
 
 
-@known_issue("a move that is the first to find a transient fault deletes the last copy of the block")
+def get_group(cluster):
+    return cluster.show_volume("data")["groups"][0]
+
+
 def test_block_returns_after_a_transient_fault_during_a_drain(start_cluster):
     cluster, (drained_id, corrupt_id) = start_with_one_group(start_cluster, targets=3)
     expected_block = make_block("data", 100)
@@ -112,9 +115,17 @@ def test_block_returns_after_a_transient_fault_during_a_drain(start_cluster):
     offset_bytes = find_offset(path, expected_block)
     flip_bit(path, offset_bytes)
     flip_block_bit(cluster, corrupt_id, expected_block)
-    cluster.run("target", "drain", drained_id, check=False, timeout_seconds=60)
+    first_epoch = get_group(cluster)["epoch"]
+    cluster.run("target", "drain", drained_id, no_wait=True)
+
+    def has_move_ended():
+        group = get_group(cluster)
+        return group["epoch"] > first_epoch and len(group["replicas"]) == 2
+
+    wait_until(has_move_ended, "the end of the move")
     flip_bit(path, offset_bytes)
     with open_volume(cluster, "data") as handle:
         assert read_block(handle, 101) == make_block("data", 101)
-        with expect_defect():
-            wait_until(lambda: read_block(handle, 100) == expected_block, "the intact block", 5)
+        wait_until(lambda: read_block(handle, 100) == expected_block, "the intact block", 20)
+    wait_until(lambda: cluster.run("target", "drain", drained_id, check=False).returncode == 0, "the drain")
+    cluster.verify_volume("data")

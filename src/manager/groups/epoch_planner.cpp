@@ -298,12 +298,14 @@ class EpochPlanner {
 
   // Of equally dispensable replicas, the last one leaves.
   void remove_surplus(std::vector<const ReplicaAssignment*>& assignments) const {
+    const Drive* leaving_drive =
+        has_move_found_damage(group_) ? group_.stored->move_destination : group_.stored->move_source;
     const auto get_removal_priority = [&](const ReplicaAssignment* assignment) {
       const Drive& drive = *assignment->drive;
       const bool shares_rack = std::ranges::any_of(assignments, [&](const ReplicaAssignment* other) {
         return other != assignment && share_rack(*other->drive, drive);
       });
-      return std::tuple(!assignment->stored->has_unique_content(), &drive == group_.stored->move_source,
+      return std::tuple(!assignment->stored->has_unique_content(), &drive == leaving_drive,
                         drive.stored->is_draining() || drive.stored->is_slow(), shares_rack);
     };
     while (std::ssize(assignments) > group_.get_copy_count())
@@ -358,7 +360,8 @@ class EpochPlanner {
     if (!is_short()) {
       Drive* destination = group_.stored->move_destination;
       if (destination != nullptr && destination->is_placeable() && can_add(*destination) &&
-          !lacks_copy_space(*destination) && std::ranges::count(members_, group_.stored->move_source) > 0) {
+          !lacks_copy_space(*destination) && !has_move_found_damage(group_) &&
+          std::ranges::count(members_, group_.stored->move_source) > 0) {
         add_replica(*destination, pb::REPLICA_STATE_SYNCING);
       }
       return;

@@ -20,6 +20,11 @@ std::vector<const pb::UnreadableBlocks*> list_member_reports(const Group& group)
   return reports;
 }
 
+// A copy transfers the previous content of a torn block, but not the bytes of another damaged one.
+bool lists_damaged_data(const pb::UnreadableBlocks* report) {
+  return report->block_count() == 0 || report->block_count() > report->torn_block_count();
+}
+
 }  // namespace
 
 void register_unreadable_blocks(const Drive& drive, const pb::DriveInventory& inventory) {
@@ -75,8 +80,18 @@ bool holds_last_damaged_copy(const Group& group, const Drive& drive) {
   const ReplicaAssignment& assignment = *group.find_assignment(drive.get_uuid());
   return group.is_eligible(assignment) && assignment.is_running() &&
          std::ranges::any_of(list_member_reports(group), [&](const pb::UnreadableBlocks* report) {
-           return report->drive_uuid() == drive.get_uuid() &&
-                  (report->block_count() == 0 || report->block_count() > report->torn_block_count());
+           return report->drive_uuid() == drive.get_uuid() && lists_damaged_data(report);
+         });
+}
+
+bool has_move_found_damage(const Group& group) {
+  const GroupMetadata& metadata = *group.stored;
+  // The destination reports a block with its completion, and the source may do so later.
+  return metadata.move_source != nullptr &&
+         std::ranges::any_of(list_member_reports(group), [&](const pb::UnreadableBlocks* report) {
+           return lists_damaged_data(report) &&
+                  (report->drive_uuid() == metadata.move_source->get_uuid() ||
+                   report->drive_uuid() == metadata.move_destination->get_uuid());
          });
 }
 
