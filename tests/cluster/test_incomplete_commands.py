@@ -1,13 +1,17 @@
 """Commands that cannot complete say so, and can be repeated."""
 
 from maintenance_support import block_copies, pause_until_down, start_with_one_group
-from operations_support import issue_credential
+from operations_support import assert_refused, issue_credential
 
 
 def test_revocation_names_the_target_that_lacks_it(cluster):
     issue_credential(cluster, "client", "retired")
     with pause_until_down(cluster, "target-1"):
         assert "stays valid on target-1" in cluster.run("credential", "revoke", "client:retired").stdout
+
+
+def test_stop_fails_if_its_command_leaves_the_target_running(cluster):
+    assert_refused(cluster.run("target", "stop", "target-1", exec="true", check=False), "still runs")
 
 
 def test_interrupted_replacement_can_be_repeated(start_cluster):

@@ -13,12 +13,22 @@ from harness.network import enter_network_namespace
 SCRIPT_PATH = Path(__file__).with_name("check_packages.sh")
 
 
-def test_target_unit_keeps_its_commit_counters_until_a_reboot():
+def read_services():
     services = {}
     for path in (REPOSITORY_DIRECTORY / "packaging/systemd").glob("*.service"):
         unit = configparser.ConfigParser(interpolation=None, strict=False)
         unit.read(path)
         services[path.stem] = unit["Service"]
+    return services
+
+
+def test_every_daemon_restarts_after_sighup():
+    daemons = [service for service in read_services().values() if "Restart" in service]
+    assert [service.get("RestartForceExitStatus") for service in daemons] == ["SIGHUP"] * 3
+
+
+def test_target_unit_keeps_its_commit_counters_until_a_reboot():
+    services = read_services()
     target = services.pop("twinblock-target")
     # With "restart", `systemctl stop` would remove the directory. So could another unit that shared it.
     assert target["RuntimeDirectoryPreserve"] == "yes"

@@ -118,28 +118,36 @@ Status restart_manager(AdminSession& session, const MaintenanceOptions& options,
   }
 }
 
-Status wait_for_new_incarnation(AdminSession& session, const pb::TargetStatus& before,
-                                const StepTimer& timer) {
-  const auto wait_for_target = [&](Duration timeout,
-                                   const std::function<bool(const pb::TargetStatus&)>& condition,
-                                   const std::string& failure) {
-    return wait_for_status(session, "restarting", timeout, [&](const pb::ClusterStatus& status) {
-      const pb::TargetStatus* target = find_target_status(status, before.id());
-      return target != nullptr && condition(*target) ? "" : failure;
-    });
-  };
+Status wait_for_target(AdminSession& session, const std::string& activity, const std::string& name,
+                       Duration timeout, const std::function<bool(const pb::TargetStatus&)>& condition,
+                       const std::string& failure) {
+  return wait_for_status(session, activity, timeout, [&](const pb::ClusterStatus& status) {
+    const pb::TargetStatus* target = find_target_status(status, name);
+    return target != nullptr && condition(*target) ? "" : failure;
+  });
+}
+
+Status wait_for_exit(AdminSession& session, const pb::TargetStatus& before, const StepTimer& timer,
+                     const std::string& failure) {
   const auto has_exited = [&](const pb::TargetStatus& target) {
     return target.incarnation() != before.incarnation() ||
            parse_target_state(target.state()) == TargetState::kDown;
   };
+  return wait_for_target(session, "stopping", before.id(),
+                         std::min(timer.get_remaining_time().value_or(kExitTimeout), kExitTimeout),
+                         has_exited, failure);
+}
+
+Status wait_for_new_incarnation(AdminSession& session, const pb::TargetStatus& before,
+                                const StepTimer& timer) {
   const auto has_returned = [&](const pb::TargetStatus& target) {
     return target.incarnation() != before.incarnation() &&
            parse_target_state(target.state()) != TargetState::kDown;
   };
   TWINBLOCK_RETURN_IF_ERROR(
-      wait_for_target(std::min(timer.get_remaining_time().value_or(kExitTimeout), kExitTimeout), has_exited,
-                      std::string(make_restart_error(before.id()).get_message())));
-  return wait_for_target(timer.get_remaining_time().value_or(kReturnTimeout), has_returned,
+      wait_for_exit(session, before, timer, std::string(make_restart_error(before.id()).get_message())));
+  return wait_for_target(session, "restarting", before.id(),
+                         timer.get_remaining_time().value_or(kReturnTimeout), has_returned,
                          before.id() + " has not returned");
 }
 
@@ -320,6 +328,7 @@ Status check_restartable(AdminSession& session, const MaintenanceOptions& option
 }
 
 Result<bool> stop_target(AdminSession& session, const MaintenanceOptions& options) {
+  const StepTimer timer(session, options);
   const Result<pb::TargetStatus> target = fetch_target_status(session, options.target_name);
   if (!target.is_ok()) return target.get_status();
   TWINBLOCK_RETURN_IF_ERROR(change_target(session, options, pb::TARGET_ACTION_PREPARE_STOP));
@@ -331,6 +340,10 @@ Result<bool> stop_target(AdminSession& session, const MaintenanceOptions& option
                         options.shell_command.empty()
                             ? stop_processes({*local}, SIGINT)
                             : run_shell_command(session, options.shell_command, describe_target(*target))));
+  if (options.shell_command.empty()) return true;
+  TWINBLOCK_RETURN_IF_ERROR(resume_on_failure(
+      session, options,
+      wait_for_exit(session, *target, timer, target->id() + " still runs; check the --exec command")));
   return true;
 }
 
