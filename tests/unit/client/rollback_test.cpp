@@ -34,6 +34,15 @@ class RollbackTest : public ClientTest {
     if (!manager_) restart_manager();
   }
 
+  // A running node makes the manager wait (E6). After this false statement, only the attachments refuse.
+  void restore_and_confirm_mirrors() {
+    restart_mirrors({0, 1});
+    simulation_.run_for(5s);
+    pb::AdminRequest request;
+    request.mutable_confirm_drives();
+    run_admin(request);
+  }
+
   void corrupt_block(int mirror_index, uint8_t value) {
     sim::Disk& disk = *mirrors_[mirror_index]->disk;
     Bytes page(kBlockSize);
@@ -106,7 +115,7 @@ TEST_P(RollbackModeTest, RefusesAllIoOnRestoredMirrorsUntilANewAttach) {
   ASSERT_EQ(write_bytes(client, 0, make_bytes(1)), ErrorCode::kOk);
   stop_manager_and_take_images();
   ASSERT_EQ(write_bytes(client, 0, make_bytes(2)), ErrorCode::kOk);
-  restart_mirrors({0, 1});
+  restore_and_confirm_mirrors();
   EXPECT_EQ(get_read_result(client), ErrorCode::kDataLoss);
   EXPECT_EQ(write_bytes(client, kBlockSize, make_bytes(3)), ErrorCode::kDataLoss);
   EXPECT_EQ(write_bytes(client, 0, make_bytes(3, kSectorSize)), ErrorCode::kDataLoss);
@@ -144,7 +153,7 @@ TEST_F(RollbackTest, RefusesOnlyTheVolumeThatLostAWriteInAGroupOfSeveral) {
   ASSERT_EQ(write_bytes(client, 0, make_bytes(1)), ErrorCode::kOk);
   stop_manager_and_take_images();
   ASSERT_EQ(wait_for(start_io((*other)->write(0, make_bytes(2)))), ErrorCode::kOk);
-  restart_mirrors({0, 1});
+  restore_and_confirm_mirrors();
   EXPECT_TRUE(read_bytes(client, 0) == make_bytes(1));
   EXPECT_EQ(wait_for(start_io((*other)->write(0, make_bytes(3)))), ErrorCode::kDataLoss);
 }
@@ -181,7 +190,7 @@ TEST_F(RollbackTest, SequencesRevealARollbackWhoseNewestBlockWasOverwritten) {
   ASSERT_EQ(write_bytes(writer, 0, make_bytes(1)), ErrorCode::kOk);
   ASSERT_TRUE(read_bytes(reader, 0, 2 * kBlockSize) == make_bytes(1, 2 * kBlockSize));
   reader.process.pause();
-  restart_mirrors({0, 1});
+  restore_and_confirm_mirrors();
   wait_until_healthy();
   ASSERT_EQ(wait_for(start_io(writer.volume->detach())), ErrorCode::kOk);
   ASSERT_EQ(write_bytes(attach(kExclusive), 0, make_bytes(2)), ErrorCode::kOk);
@@ -214,7 +223,7 @@ TEST_F(RollbackTest, RefusesARollbackThatNewWritesAndManyRestartsHaveHidden) {
   ASSERT_EQ(write_bytes(writer, 0, make_bytes(1)), ErrorCode::kOk);
   ASSERT_TRUE(read_bytes(reader, 0, 2 * kBlockSize) == make_bytes(1, 2 * kBlockSize));
   reader.process.pause();
-  restart_mirrors({0, 1});
+  restore_and_confirm_mirrors();
   wait_until_healthy();
   ASSERT_EQ(wait_for(start_io(writer.volume->detach())), ErrorCode::kOk);
   Client& successor = attach(kExclusive);
