@@ -28,4 +28,18 @@ because a drive with few stored segments still lists all its replicas.
 It does not occur at a tenth of the size, although each shared volume has the same 64 nodes. The longest stall there follows the load of
 the machine, from 0.02 s to 1 s, and is about twice that of exclusive volumes, whose writes take fewer round trips. Targets and nodes took
 10 cores with encryption and 7 without, in two alternating runs each, with similar stalls. So the full test probably saturates its 32 cores
-with encryption, which release 1.0.0 did not use. That is not proved: it needs a full run with `--no-encrypt` on an idle machine.
+with encryption, which release 1.0.0 did not use. A full run in plain text met every goal.
+
+The stall also appears at a tenth of the size, without encryption, once the CPU is short. Each row is one run of the phase at rest, on a machine with
+a load average above 150. None had an error or a fence.
+
+| Cores of the targets and nodes | Block data | Writes per second | Longest stall: exclusive; shared | Manager bytes per write |
+|---|---|---|---|---|
+| All | Plain text | 25,900 | 0.28 s; 0.43 s | 10 |
+| All | Encrypted | 30,700 | 0.31 s; 0.43 s | 9 |
+| One | Plain text | 4,700 | 2.7 s; 3.7 s | 4 |
+| One | Encrypted | 5,700 | 2.2 s; 3.0 s | 17 |
+
+So the stall follows the available CPU, and curing it is speed work. Encryption adds no manager traffic while the CPU suffices. The 48 bytes per
+write of the full run did not repeat here. Reports are sent per second and the load is a closed loop, so fewer writes would raise that
+quotient, but that remains an inference.
