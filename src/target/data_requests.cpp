@@ -140,6 +140,10 @@ void DataConnection::handle_write(DataRequest& request, Replica& replica) {
   LockTable& locks = replica.get_locks();
   if (replica.get_omitted_blocks().is_storing(header.range))
     return send_error(header, &replica, ErrorCode::kNotReady);
+  if (header.opcode == Opcode::kRepairWrite &&
+      replica.refuses_repair(header.range.segment, to_span(request.runs)))
+    return send_error(header, &replica,
+                      {ErrorCode::kNoSpace, "the fenced write did not fit and is being reverted"});
   if (header.opcode == Opcode::kLockedWrite && is_rule_enabled(ProtocolRule::kL3) &&
       !locks.find_token(header.range, get_holder(header))) {
     return send_error(header, &replica, ErrorCode::kLockNotHeld);

@@ -486,7 +486,14 @@ void Replica::forget_repairs() {
 }
 
 Task<> Replica::run_repair(pb::RepairRequest request) {
-  const Status status = co_await service_->repair.repair_volume(VolumeId{request.volume_id()});
+  const VolumeId volume_id{request.volume_id()};
+  co_await service_->reverter.revert_volume(volume_id, [this, volume_id] {
+    const VolumeEntry* volume = shard_.volumes.find_volume(volume_id);
+    return volume != nullptr && std::ranges::any_of(volume->attachment_ids, [&](AttachmentId id) {
+             return !shard_.volumes.find_attachment(id)->is_read_only;
+           });
+  });
+  const Status status = co_await service_->repair.repair_volume(volume_id);
   if (!is_serving()) co_return;
   pending_repairs_.erase(request.repair_id());
   report_repair(request.repair_id(), true, !status.is_ok());

@@ -18,6 +18,7 @@
 #include "target/recovery/replica_copy.h"
 #include "target/recovery/replica_repair.h"
 #include "target/recovery/revealed_blocks.h"
+#include "target/recovery/write_reverter.h"
 #include "target/replica_state.h"
 #include "target/shard_context.h"
 
@@ -73,7 +74,11 @@ class Replica : public AutoUnlinkHook {
   bool lacks_merge_space() const {
     return is_serving() && !admits_clients() && service_->context.is_out_of_space;
   }
-  // Precondition of these three: is_serving().
+  // Precondition of these four: is_serving().
+  bool refuses_repair(const SegmentId& segment, RunSpan runs) const {
+    TWINBLOCK_CHECK(is_serving());
+    return service_->reverter.refuses_repair(segment, runs);
+  }
   RepairDelegates& get_repair_delegates() const {
     TWINBLOCK_CHECK(is_serving());
     return service_->repair.get_delegates();
@@ -112,6 +117,7 @@ class Replica : public AutoUnlinkHook {
 
     ReplicaContext context;
     ReplicaRepair repair;
+    WriteReverter reverter{context};
     bool is_copying = false;
     bool is_handover_running = false;
     bool is_rejoin_requested = false;

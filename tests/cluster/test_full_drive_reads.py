@@ -51,14 +51,24 @@ def test_refused_write_is_readable_and_no_block_reverts_after_a_restart(start_cl
     check_pattern(handle, "data", WRITTEN_BYTES)
 
 
-@known_issue("reads of a fenced write fail if a full drive refuses its repair", is_strict=False)
-def test_refused_write_is_readable_after_a_detach(start_cluster):
+def test_refused_write_is_readable_and_has_no_effect_after_a_detach(start_cluster):
     cluster, server, handle = fill_smaller_mirror(start_cluster)
+    attached_blocks = list_applied_blocks(handle)
     handle.shutdown()
     assert server.terminate() == 0
+    handle = connect_nbd(cluster.serve("data").get_uri())
+    detached_blocks = list_applied_blocks(handle)
+    handle.trim(WRITTEN_BYTES, 0)
+    assert attached_blocks <= detached_blocks == list_applied_blocks(handle)
+
+
+@known_issue("reads of a fenced write fail if a full drive refuses its repair", is_strict=False)
+def test_refused_write_is_readable_after_a_preemption(start_cluster):
+    cluster, _, _ = fill_smaller_mirror(start_cluster)
+    handle = connect_nbd(cluster.serve("data", preempt=True).get_uri())
     error_number = 0
     try:
-        list_applied_blocks(connect_nbd(cluster.serve("data").get_uri()))
+        list_applied_blocks(handle)
     except nbd.Error as error:
         error_number = error.errnum
     assert error_number in (0, errno.ENOSPC)

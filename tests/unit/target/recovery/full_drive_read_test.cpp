@@ -24,6 +24,26 @@ class FullDriveReadTest : public FullDriveTest {
                      .flags = kRunZero}};
     write({0, 1}, request);
   }
+  // The repair step of a fence that has started over because target 0 is full.
+  void request_fence_repair() {
+    record.add_unrepaired_volume_ids(to_integer(kVolumeId));
+    activate_epoch({{0}, {1}});
+    pb::TargetUpdate update;
+    pb::RepairRequest& request = *update.add_repairs();
+    request.set_repair_id(record.epoch());
+    request.set_group_id(to_integer(kGroupId));
+    request.set_epoch(record.epoch());
+    request.set_volume_id(to_integer(kVolumeId));
+    send_update(0, update);
+    simulation.run_for(100ms);
+  }
+  void fence_writers() {
+    auto& attachments = *volume.mutable_attachments();
+    for (int index = attachments.size() - 1; index >= 0; --index) {
+      if (AttachmentId{attachments[index].attachment_id()} != kReader) attachments.DeleteSubrange(index, 1);
+    }
+    publish_volume();
+  }
   void free_space() { discard_blocks(0, kMissingBlockCount); }
 };
 
@@ -46,6 +66,28 @@ TEST_F(FullDriveReadTest, DoesNotReturnTheContentBeforeAFencedWriteThatMayStillB
   EXPECT_NE(read_as_client(kFirstMissingBlock), "zero");
   free_space();
   EXPECT_EQ(read_as_client(kFirstMissingBlock), "n");
+}
+
+TEST_F(FullDriveReadTest, RevertsARefusedWriteOnceNoWriterIsAttached) {
+  RawRequest request = make_write(kFirstMissingBlock, take_version(), 'n');
+  write({1}, request, false);
+  request_fence_repair();
+  EXPECT_EQ(read_block(1, kFirstMissingBlock), "n");
+  fence_writers();
+  request_fence_repair();
+  EXPECT_EQ(read_block(1, kFirstMissingBlock), "zero");
+  EXPECT_EQ(read_as_client(kFirstMissingBlock), "zero");
+
+  // A read that fetched the write before its reversal must not return it.
+  request.header = make_request(Opcode::kRepairWrite, AttachmentId{}, kFirstMissingBlock).header;
+  EXPECT_EQ(call(0, request).header.code, ErrorCode::kNoSpace);
+}
+
+TEST_F(FullDriveReadTest, RevertsNoWriteThatBothReplicasHave) {
+  write({0, 1}, make_write(0, take_version(), 'n'), false);
+  fence_writers();
+  request_fence_repair();
+  EXPECT_EQ(read_as_client(0), "n");
 }
 
 TEST_F(FullDriveReadTest, SyncingReplicaStoresTheVersionThatAReadReturns) {
