@@ -20,6 +20,7 @@ const
   T2_VERSION_ORDER: true;
   C1_TOKEN_PROBE: true;
   C1_READ_PROBE: true;
+  C6_UNREPAIRED_VOLUME: true;
   C1_SYNCING_REPLICAS: true;
   C3_REPAIR_IN_ONE_EPOCH: true;
   E1_REVOCATION_AT_ACTIVATION: true;
@@ -396,6 +397,22 @@ ruleset target: TargetId do
   ==> begin
     return_version(targets[target].block.version);
   end;
+
+  -- C6. The version without data on a syncing replica counts as that version.
+  rule "client reads the lowest in_sync version in one step"
+    HAS_FULL_DRIVE & active.roles[target] = IN_SYNC & (!active.has_exact_reads | !C6_UNREPAIRED_VOLUME)
+    & forall other: TargetId do
+      active.roles[other] = NONE | admits(other, active.epoch)
+        & (active.roles[other] = SYNCING | targets[other].block.version >= targets[target].block.version)
+    end
+  ==> alias block: targets[target].block do
+    assert block.version >= visible_version "G2: a read returned an old version";
+    for other: TargetId do
+      if active.roles[other] = SYNCING & block.is_unsettled then apply_write(targets[other].block, block.version, true); end;
+    end;
+    visible_version := block.version;
+    if fence = FENCE_REPORTED & block.version < writers[1].version then is_fenced_write_void := true; end;
+  end; end;
 
   rule "second client repairs and reads in one step"
     HAS_FULL_DRIVE & active.roles[target] != NONE & targets[target].block.is_unsettled
