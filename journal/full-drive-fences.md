@@ -23,5 +23,33 @@ Reads of acknowledged data then failed when that replica was full (2 in 5,000 se
 
 A merge also omits unsettled blocks that do not fit, since reads and R3 find them later.
 
-**What remains.** A read must repair before it returns, so it fails with "no space" on such a block until space is freed.
-That includes an acknowledged block that was still unsettled when a full drive joined its group (1 in 12,000 seeds).
+## Reads that failed with "no space"
+
+A read repaired before it returned, so it failed on such a block until space was freed. The simulator found that this included an
+acknowledged block that was still unsettled when a full drive joined its group (1 in 12,000 seeds). A tester, which is a model,
+listed it as a broken promise.
+
+| Case | Fix | What it avoids |
+|---|---|---|
+| An `in_sync` replica lacks the write, and no fence has left it unrepaired | The read returns the lowest `in_sync` version (C6). | Nothing is stored, so no redundancy is lost. |
+| Only a `syncing` replica lacks it | That replica stores the version without data (C6). | The rejected option above: the holder is `in_sync` and the replica cannot become so with such a block. The version supersedes no write, which would be acknowledged on one copy. |
+| The write is fenced | The full replica refuses its repair, and zeroes the block on the holder (F8). | The unsafe undo above: no writer is attached, so there is no slower write. |
+
+Zeroing the block on the full replica first was rejected on paper. That replica could leave, a read could return the write, and a
+salvage could then prefer the zeros.
+
+`test_full_drive_reads.py` and `FullDriveReadTest` show the fixes. The rumur model has C6, but not F8. The cost is one request flag,
+up to three more round trips for such a read, another copy pass for a replica that has omitted data, and up to 2 s for a fence on a
+full drive. If the only complete replica is lost for good, a salvage cannot use an older copy of a block that C6 has let a read return.
+
+**What remains.** `docs/recovery.md` lists the reads that still fail. Beside a writable attachment, a target cannot tell that none of
+its writes is below the zeros, so `test_refused_write_is_readable_after_a_preemption` is an expected failure. Three replicas cannot be
+zeroed at once, and earlier data cannot be restored without space.
+
+## Whether a fenced write can take effect there
+
+The simulator's G3 check of the disks skips an unrepaired volume, because its copies do differ. No client can observe that. While the
+holder is a member, every read and partial write compares exact versions, and so returns the fenced write or fails. A whole write has a
+higher version. Once the holder has left, its rejoin drops the write (E5), as after any fence in its absence. So either no read after the
+fence returns the previous content, or none returns the write. The history check applies to these volumes and is sensitive enough: with
+C6 wrongly allowed there, it reported G3 in 5 of 289 seeds with small drives. The model finds the same without `C6_UNREPAIRED_VOLUME`.

@@ -50,7 +50,18 @@ Two defects were found by reading. A replica with a damaged map marked its block
 an unknown tail, although the merge had made that mirror complete; it now rejoins. A rejoin stopped at the first block whose
 repair did not fit on the source, and left the intact data of the others in memory.
 
+## All replicas are full
+
+If two `in_sync` replicas with intact maps both lacked the space for settled blocks, each waited for the other to serve, until other
+data was deleted. It was found by reading. A replica that is out of space now says so in its replies. Once all do, each stores the
+missing versions without data, and a read takes the block from the replica that has it. `FullMirrorsMergeTest` shows it; it was not
+reproduced on real processes.
+
+Letting only the first replica do so was rejected: the rejoin of the other would drop unsettled blocks of which it has the only intact
+copy. For the same reason the manager waits for all of them (`RestartTest.FullReplicasAllCompleteTheirMerge`). The cost is one reply
+flag, and blocks with one copy in a group that the status calls healthy.
+
 ## Not solved
 
-If two `in_sync` replicas with intact maps both lack the space for settled blocks, the group waits with `WAIT_CAUSE_NO_SPACE`
-until other data on one of the drives is deleted. A `syncing` replica on a full drive does not move to a drive with space.
+A group whose full replicas run an earlier release still waits. A `syncing` replica on a full drive stays a member until another has
+finished a copy.

@@ -49,6 +49,9 @@ that was widened to write many. No read failed. These runs are too few to show t
 Overwrites still fail while the target is away, in release 1.0.0 too (1,692 in one run), and no system that acknowledges only two
 copies can avoid that. With four drives at 96%, the survivors have 23 MiB free, and the load overwrites about 120 MiB of blocks that
 have one copy left. The requirement is that such writes fail, reads continue, and freed space restores the service.
+A later run of that case failed 11,954 overwrites and no read, and ended with all three survivors at 100%, so no placement could have
+accepted more. The expected failure `test_nearly_full_pool_accepts_overwrites_after_the_loss_of_a_target` needs two copies of 132 MiB
+on two drives of 128 MiB.
 
 ## Tests that were changed after they failed
 
