@@ -6,9 +6,10 @@
 
 **Cause.** An export inherited all NBD records while the empty name could select it, even if no client had ever used that name.
 
-**Fix.** An export that is over the limit, or whose permanent record has failed a write, gives up its name. Its records then pass on only if an earlier
-client has used the empty name.
+**Fix.** An export that is over the limit, or whose permanent record has failed a write, gives up its name. Records pass on only if an earlier
+client can reach the next export by a name that it has used. At first that held only in those two cases, and the simulator then found a failed discard in
+the renamed successor of a fenced export.
 
-**Test.** `test_new_attach_ends_the_refusals_of_a_record_that_does_not_expire` in `tests/cluster/test_resend_evidence.py`.
+**Test.** `test_new_attach_ends_the_refusals_of_a_record_that_does_not_expire` and its neighbour in `tests/cluster/test_resend_evidence.py`.
 
 **Cost.** None.

@@ -238,3 +238,12 @@ def test_new_attach_ends_the_refusals_of_a_record_that_does_not_expire(cluster):
     daemon.run("detach", "volume")
     export_name = daemon.attach("volume", mode="shared")["nbd_export"]
     assert PipelinedNbdClient(daemon.socket_path, export_name).write_bytes(OLD_BLOCK) == 0
+
+
+def test_export_that_no_earlier_client_can_reach_inherits_no_record(daemon):
+    abandon_write(daemon.socket_path, OLD_BLOCK)
+    read_and_overwrite(daemon)
+    daemon.run("detach", "volume")
+    export_name = daemon.attach("volume")["nbd_export"]
+    assert export_name != "volume"
+    assert PipelinedNbdClient(daemon.socket_path, export_name).write_bytes(OLD_BLOCK) == 0

@@ -133,15 +133,15 @@ def test_qemu_does_not_resend_over_the_write_of_another_node(cluster, daemon):
     assert daemon.get_exports()["volume"]["state"] == "ok"
 
 
-def test_resend_is_recognized_after_a_detach_and_an_attach(cluster, daemon):
-    daemon.attach("volume")
-    handle = connect_nbd(daemon.get_uri("volume"))
-    start_write(handle, OLD_BLOCK)
-    wait_for_unread_reply(handle)
-    del handle
+@pytest.mark.parametrize("export_name", ["volume", ""])
+def test_resend_is_recognized_after_a_detach_and_an_attach(cluster, daemon, export_name):
+    daemon.attach("volume", mode="shared")
+    # A shared export keeps this record, and an idle close leaves the name to the next export.
+    connect_nbd(daemon.get_uri(export_name)).pwrite(OLD_BLOCK, 0)
     daemon.run("detach", "volume")
     overwrite_from_other_node(cluster)
-    handle = connect_nbd(daemon.get_uri(daemon.attach("volume")["nbd_export"]))
+    daemon.attach("volume")
+    handle = connect_nbd(daemon.get_uri(export_name))
     with pytest.raises(nbd.Error, match="EIO"):
         handle.pwrite(OLD_BLOCK, 0)
     assert handle.pread(4096, 0) == NEW_BLOCK

@@ -204,9 +204,7 @@ Status ExportRegistry::create_export(Entry& entry, std::unique_ptr<Attachment>& 
 
 // Only an NBD client can get from one export to the next, and only by the volume's name or the empty one.
 void ExportRegistry::remove_unreachable_writes(const pb::ExportRecord& record, Export& exported) const {
-  const bool is_name_allowed =
-      nbd_names_.may_get_earlier_client(record) ||
-      (nbd_names_.is_allowed(NbdNames::kDefaultName, record) && !exported.has_blocking_records());
+  const bool is_name_allowed = nbd_names_.may_get_earlier_client(record);
   WriteTable& writes = exported.get_write_table();
   writes.remove_abandoned_entries([&](const WriteTable::Entry& write) {
     return !is_name_allowed || writes.get_record(write).protocol != WriteRecord::Protocol::kNbd;
