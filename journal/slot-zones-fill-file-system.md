@@ -4,6 +4,7 @@
 
 A tester, which is a model, showed it on real processes. A sparse drive had filled its file system, of which 64% was live data, and
 every 50th block was corrupt. Nearly all overwrites got "no space". From 74% on they did so without any corruption.
+Another tester showed that this outlasted the repair, and that discards and deletions could fail too.
 
 ## Cause
 

@@ -25,6 +25,8 @@ accepts no torn block or unknown tail after a power loss.
 ## Cost and limits
 
 Each write waits for two durable drive writes in turn instead of one, and each commit writes one more write unit, always to the same sector.
+Against 7ba0b0d, together with format 2, in three runs: on a virtual disk 52,000 instead of 73,000 IOPS, and a median of 541 instead of 254 µs
+at depth 1; on tmpfs 234,000 instead of 241,000, and 43 instead of 37 µs.
 
 If a drive loses the completed write of the watermark and also corrupts that record, the commit is rolled back without a trace.
 Drives keep the earlier behaviour at feature level 1.

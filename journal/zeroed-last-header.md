@@ -14,6 +14,8 @@ A record had one header, and a zeroed header looks like an unwritten one.
 In drive format 2, each record ends with a copy of its header and entries. The copy has its own salt, and counts only at the
 offset that its own sizes give. Opening erases the copies of a record that it drops, so that they cannot return.
 
+A tester then zeroed a 4 KiB page that held a whole empty record and the next header. The copy of that header now shows that the log continues.
+
 A drive changes to that format at feature level 2, because until then its target may return to release 1.0.0.
 
 ## Tests

@@ -69,7 +69,7 @@ class LogStructuredStore final : public BlockStore {
     state_.superblock.format_version = kRedundantFormatVersion;
     TWINBLOCK_CO_RETURN_IF_ERROR(co_await state_.write_superblocks());
     state_.log.enable_redundancy();
-    if (lacks_checkpoint_copy()) space_.request_checkpoint();
+    if (lacks_checkpoint_copy() || state_.map.get_segment_count_bound() > 0) space_.request_checkpoint();
     co_return Status();
   }
 

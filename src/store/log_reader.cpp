@@ -67,7 +67,9 @@ class LogReader {
       if (last) TWINBLOCK_CO_RETURN_IF_ERROR(apply(*last));
       last = std::move(*record);
       reread_count = 0;
-      end.has_degraded_record |= last->is_degraded;
+      end.has_degraded_record |=
+          last->is_degraded ||
+          (superblock_.is_redundant() && last->header.has_copy == 0 && last->header.data_block_count > 0);
       end.stale_copy_offsets.clear();
       last_position = std::exchange(end.position, get_position_after(*last));
       if (const TornRecord* torn = find_torn_record(last->header.record_sequence))
@@ -338,6 +340,11 @@ std::optional<uint64_t> find_later_record(const Superblock& superblock, ByteSpan
       const auto record = decode_record(geometry, salt, zone_bytes.subspan(offset));
       if (record && record->header.record_sequence > record_sequence) return record->header.record_sequence;
     }
+    const auto header = load_object<RecordHeader>(zone_bytes.subspan(offset));
+    const uint64_t copy_offset = get_copy_offset(geometry, header);
+    if (header.record_sequence > record_sequence && copy_offset <= offset &&
+        decode_metadata(geometry, superblock.salt, zone_bytes.subspan(offset - copy_offset), copy_offset))
+      return header.record_sequence;
   }
   return std::nullopt;
 }

@@ -1,4 +1,6 @@
 // The second copies of log entries and checkpoint pages, and the upgrade to their format.
+#include <gtest/gtest-spi.h>
+
 #include "unit/store/store_harness.h"
 
 namespace twinblock {
@@ -91,6 +93,15 @@ TEST_P(MetadataCopyTest, RecordWithoutAnIntactCopyIsNotTakenForTheEndOfTheLog) {
   EXPECT_EQ(open().get_code(), ErrorCode::kDataLoss);
 }
 
+TEST_P(MetadataCopyTest, CopyOfALaterHeaderShowsThatTheLogContinues) {
+  write({0, 1, 1});
+  write({1, 1, 2});
+  stop();
+  for (const uint64_t offset_bytes : find_headers(0, 1)) damage_sector(offset_bytes);
+  damage_sector(find_headers(1, 2)[0]);
+  EXPECT_EQ(open().get_code(), ErrorCode::kDataLoss);
+}
+
 TEST_P(MetadataCopyTest, LastRecordWithoutAnIntactCopyCountsOnceAsAnUnknownTail) {
   write({0, 1, 1});
   stop();
@@ -126,6 +137,29 @@ TEST(FormatUpgrade, KeepsAllWritesThroughAPowerLossAtEachStep) {
     harness.restart();
     EXPECT_TRUE(harness.has_block(0, 11) && harness.has_block(1000, 10));
   }
+}
+
+TEST(FormatUpgrade, CheckpointsTheWritesThatHaveOneCopy) {
+  StoreHarness harness(16 << 20);
+  harness.use_format_version_1();
+  harness.write({0, 1, 1});
+  harness.write({1, 1, 2});
+  ASSERT_TRUE(harness.simulation.run_task(harness.store->upgrade_format()).is_ok());
+  harness.simulation.run_for(1s);
+  harness.disk->make_unreadable(harness.read_superblock().geometry.get_zone_offset(1));
+  harness.restart();
+  EXPECT_TRUE(harness.has_block(0, 1));
+}
+
+TEST(KnownIssue, UpgradeOfAnEmptyDriveCopiesItsFirstRecord) {
+  StoreHarness harness(16 << 20);
+  harness.use_format_version_1();
+  ASSERT_TRUE(harness.simulation.run_task(harness.store->put_record("key", "value")).is_ok());
+  ASSERT_TRUE(harness.simulation.run_task(harness.store->upgrade_format()).is_ok());
+  harness.simulation.run_for(5s);
+  harness.disk->make_unreadable(harness.read_superblock().geometry.get_zone_offset(1));
+  const bool is_open = harness.open().is_ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_open), "is_open");
 }
 
 TEST(FormatUpgrade, KeepsTheSizeLimitOfRecords) {
