@@ -252,7 +252,8 @@ class CheckpointReader {
       item = item.subspan(sizeof(StoredLeaf));
       if (leaf.first_block < end_block || leaf.end_block <= leaf.first_block ||
           leaf.end_block > kMaxSegmentBlockCount || leaf.extent_count == 0 ||
-          leaf.extent_count > kEntriesPerPage || !is_valid_slot(leaf.get_sector())) {
+          leaf.extent_count > kEntriesPerPage || leaf.is_inline() != leaves.front().is_inline() ||
+          !(leaf.is_inline() || is_valid_slot(leaf.get_sector()))) {
         return false;
       }
       end_block = leaf.end_block;

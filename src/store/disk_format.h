@@ -178,6 +178,16 @@ static_assert(sizeof(StoredLeaf) == 32);
 
 struct Leaf : StoredLeaf {
   uint64_t digest = 0;  // See LostPage.
+
+  // An inline leaf has no page, and stands for one extent of zeros. Its checksum holds the applied epoch.
+  bool is_inline() const { return sector == 0; }
+  HashedEntry get_inline_extent() const {
+    return {{.first_block = first_block,
+             .payload = uint64_t{end_block} - first_block,
+             .version = max_version,
+             .flags = kRunZero,
+             .applied_epoch = checksum}};
+  }
 };
 
 enum class EntryKind : uint8_t {

@@ -49,9 +49,11 @@ uint64_t SpaceBudget::get_metadata_bound(uint64_t added_entry_count) const {
   // An operation adds at most one segment.
   const uint64_t segment_count = map_.get_segment_count_bound() + std::min<uint64_t>(added_entry_count, 1);
   const uint64_t page_count =
-      (map_.get_extent_count_bound() + 2 * added_entry_count) / kMinEntriesPerPage + segment_count;
+      (map_.get_extent_count_bound() - map_.get_inline_leaf_count() + 2 * added_entry_count) /
+          kMinEntriesPerPage +
+      segment_count - map_.get_inline_segment_count();
   const uint64_t checkpoint_bytes =
-      page_count * sizeof(Leaf) +
+      (page_count + map_.get_inline_leaf_count()) * sizeof(Leaf) +
       segment_count * (sizeof(CheckpointSegment) + sizeof(CheckpointPageDigests)) +
       map_.get_unsettled_count() * sizeof(BlockRun) + map_.get_record_bytes() +
       added_entry_count * 2 * sizeof(BlockRun) + zones_.get_unaligned_blocks().size() * sizeof(Sector) +

@@ -22,15 +22,12 @@ def get_error_number(send_requests):
     return 0
 
 
-@known_issue("discards of unwritten ranges take space")
 def test_discard_of_an_empty_thin_volume_fits(start_cluster):
     cluster = start_cluster(targets=2, drive_size="32M", overcommit=1_000_000)
     handle = connect_nbd(cluster.serve(cluster.create_volume("thin", "16T")).get_uri())
     offsets = range(0, handle.get_size(), 2 * GIB)
-    error_number = get_error_number(lambda: [handle.trim(2 * GIB, offset) for offset in offsets])
-    assert error_number in (0, errno.ENOSPC)
-    with expect_defect():
-        assert error_number == 0
+    for offset in offsets:
+        handle.trim(2 * GIB, offset)
 
 
 @known_issue("overwrites fail if the surviving targets lack the space for a second copy")

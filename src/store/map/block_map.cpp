@@ -55,6 +55,8 @@ void BlockMap::apply_write(Segment& segment, HashedEntry extent, TimePoint time,
 
   extent.flags &= ~kRunUnsettled;
   segment.advance_generation(generation_);
+  if (segment.active.extents.is_empty() && std::exchange(segment.is_counted_as_inline, false))
+    --inline_segment_count_;
   segment.active.extents.assign(extent);
   segment.max_version = std::max(segment.max_version, extent.version);
   ++active_changes_.write_count;
@@ -133,9 +135,10 @@ void BlockMap::remove_snapshot_segment(size_t index) {
 
 void BlockMap::install_leaves(Segment& segment, std::vector<Leaf> leaves, uint32_t block_count) {
   if (!segment.deletion_generation) block_count_bound_ -= segment.get_block_count_bound();
-  leaf_count_ += leaves.size() - segment.leaves.size();
+  (segment.has_inline_leaves() ? inline_leaf_count_ : leaf_count_) -= segment.leaves.size();
   merged_extent_count_ += count_extents(leaves) - count_extents(segment.leaves);
   segment.leaves = std::move(leaves);
+  (segment.has_inline_leaves() ? inline_leaf_count_ : leaf_count_) += segment.leaves.size();
   segment.merged_block_count = block_count;
   segment.frozen = {};
   if (!segment.deletion_generation) block_count_bound_ += segment.get_block_count_bound();
@@ -145,6 +148,12 @@ void BlockMap::finish_snapshot() {
   is_snapshot_inexact_ = false;
   extent_count_bound_ = merged_extent_count_ + kMaxEntriesPerWrite * active_changes_.write_count;
   std::erase(all_segments_, nullptr);
+  if (inline_leaf_count_ + inline_segment_count_ == 0) return;
+  inline_segment_count_ = 0;
+  for (const auto& segment : all_segments_) {
+    segment->is_counted_as_inline = segment->has_inline_leaves() && segment->active.extents.is_empty();
+    inline_segment_count_ += segment->is_counted_as_inline;
+  }
 }
 
 }  // namespace twinblock::store

@@ -75,7 +75,11 @@ class BlockMap {
     return !active_changes_.may_lower_block_count && !is_snapshot_inexact_;
   }
   uint64_t get_block_count_bound() const { return block_count_bound_; }
+  // Of the leaves that have a page.
   uint64_t get_leaf_count() const { return leaf_count_; }
+  uint64_t get_inline_leaf_count() const { return inline_leaf_count_; }
+  // The segments with inline leaves in the last durable checkpoint, and no write since.
+  uint64_t get_inline_segment_count() const { return inline_segment_count_; }
   uint64_t get_unsettled_count() const { return unsettled_count_; }
   // In a checkpoint, with the torn blocks, damage marks and loss hints.
   uint64_t get_record_bytes() const {
@@ -103,6 +107,8 @@ class BlockMap {
   bool is_snapshot_inexact_ = false;
   uint64_t block_count_bound_ = 0;
   uint64_t leaf_count_ = 0;
+  uint64_t inline_leaf_count_ = 0;
+  uint64_t inline_segment_count_ = 0;
   uint64_t merged_extent_count_ = 0;
   uint64_t extent_count_bound_ = 0;
   uint64_t unsettled_count_ = 0;

@@ -14,6 +14,8 @@ constexpr size_t kMaxOutputCount = 3 * kEntriesPerPage;
 // A read of a bad sector can take seconds, so the next evacuation waits for this multiple of its duration.
 constexpr int kEvacuationDelayFactor = 100;
 constexpr Duration kMinEvacuationDelay = 1s;
+// In both copies of a checkpoint, they take less than the page that the space budget expects.
+constexpr size_t kMaxInlineLeafCount = 32;
 
 uint32_t get_limit_block(const Segment& segment, size_t leaf_index) {
   return leaf_index + 1 < segment.leaves.size() ? segment.leaves[leaf_index + 1].first_block
@@ -55,7 +57,7 @@ Task<> MapMerger::merge_snapshot(const BlockMap::Snapshot& snapshot) {
     if (segment.deletion_generation.value_or(UINT64_MAX) < snapshot.generation) {
       co_await free_segment(segment);
       state_.map.remove_snapshot_segment(index);
-    } else if (visits_every_segment || !segment.frozen.extents.is_empty()) {
+    } else if ((visits_every_segment && !segment.has_inline_leaves()) || !segment.frozen.extents.is_empty()) {
       co_await merge_segment(segment);
     }
     if (!state_.drive.get_failure().is_ok()) co_return;
@@ -133,7 +135,8 @@ Task<> MapMerger::merge_segment(Segment& segment) {
     const Leaf* leaf = index < segment.leaves.size() ? &segment.leaves[index] : nullptr;
     if (leaf != nullptr) {
       // Output that is too short for pages of the minimum size absorbs the next page.
-      bool is_changed = overlay.starts_before(limit_block) || output_end_block_ > leaf->first_block ||
+      bool is_changed = leaf->is_inline() || overlay.starts_before(limit_block) ||
+                        output_end_block_ > leaf->first_block ||
                         output_.size() < count_pages(output_.size()) * kMinEntriesPerPage ||
                         state_.pages.needs_rewrite(*leaf);
       if (is_changed || is_evacuating_) {
@@ -160,6 +163,7 @@ Task<> MapMerger::merge_segment(Segment& segment) {
     co_await write_output(kFullPageThreshold);
     co_await pacer_.add_work(kPageCost);
   }
+  try_inline_output();
   co_await write_output(1);
   current_.leaves.shrink_to_fit();
   uninstalled_.push_back(std::move(current_));
@@ -232,6 +236,23 @@ Task<> MapMerger::write_output(size_t kept_count) {
     if (writer_.is_empty() || writer_.is_copy_batch_full()) co_await install_merged_segments();
     co_await pacer_.add_work(kPageCost);
   }
+}
+
+void MapMerger::try_inline_output() {
+  const auto is_zero = [](const MapEntry& extent) {
+    return extent.flags == kRunZero && extent.checksum == 0;
+  };
+  if (!state_.superblock.is_redundant() || !current_.leaves.empty() || output_.size() > kMaxInlineLeafCount ||
+      !std::ranges::all_of(output_, is_zero))
+    return;
+  for (const MapEntry& extent : output_) {
+    current_.leaves.push_back({{.first_block = extent.get_first_block(),
+                                .end_block = extent.get_end_block(),
+                                .extent_count = 1,
+                                .checksum = extent.applied_epoch,
+                                .max_version = extent.version}});
+  }
+  output_.clear();
 }
 
 void MapMerger::write_page(std::span<HashedEntry> extents) {

@@ -37,6 +37,8 @@ class MapMerger {
   void add_output(const HashedEntry& extent);
   // Writes the output until fewer than `kept_count` extents remain.
   Task<> write_output(size_t kept_count);
+  // Turns the output into inline leaves, if it is all of its segment and has only a few extents of zeros.
+  void try_inline_output();
   void write_page(std::span<HashedEntry> extents);
   void store_page(Leaf& leaf, std::span<const HashedEntry> extents);
   // Points the page of an uninstalled leaf back at the blocks that evacuation could not read.

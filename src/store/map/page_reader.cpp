@@ -54,7 +54,7 @@ Task<MapPage> PageReader::reread_page(Leaf leaf) {
 
 Task<bool> PageReader::verify_cached_page(Leaf leaf) {
   const std::span<const HashedEntry> cached_extents = find_page(leaf);
-  if (cached_extents.empty() || needs_rewrite(leaf)) co_return true;
+  if (leaf.is_inline() || cached_extents.empty() || needs_rewrite(leaf)) co_return true;
   std::vector<HashedEntry> extents(cached_extents.begin(), cached_extents.end());
   if ((co_await reread_page(leaf)).is_intact || needs_rewrite(leaf)) co_return true;
   spdlog::warn("drive {}: the map page at offset {} is damaged, and is rewritten from memory",

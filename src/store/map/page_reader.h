@@ -21,8 +21,9 @@ class PageReader {
 
   uint64_t get_cache_size_bytes() const { return cache_.get_size_bytes(); }
   uint64_t get_capacity() const { return cache_.get_capacity(); }
-  // Returns an empty span if the page must be loaded. The result is valid until the next suspension.
+  // Returns an empty span if the page must be loaded. The result is valid until the next call or suspension.
   std::span<const HashedEntry> find_page(const Leaf& leaf) {
+    if (leaf.is_inline()) return {&(inline_extent_ = leaf.get_inline_extent()), 1};
     if (!retained_pages_.empty()) [[unlikely]] {
       if (const auto page = retained_pages_.find(leaf.get_sector()); page != retained_pages_.end())
         return page->second;
@@ -48,6 +49,7 @@ class PageReader {
   StoreDrive& drive_;
   const Geometry geometry_;
   PageCache cache_;
+  HashedEntry inline_extent_;
   DamageCallback on_damage_;
   std::set<Sector> damaged_sectors_;
   std::map<Sector, std::vector<HashedEntry>>

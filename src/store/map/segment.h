@@ -43,7 +43,8 @@ struct alignas(64) Segment {
   SegmentId id;
   Overlay frozen;
   std::vector<Leaf> leaves;
-  uint32_t merged_block_count = 0;  // Data blocks in the map pages.
+  bool is_counted_as_inline = false;  // See BlockMap::get_inline_segment_count().
+  uint32_t merged_block_count = 0;    // Data blocks in the map pages.
   std::optional<uint64_t> deletion_generation;
 
   // Freezes the active overlay if a checkpoint has begun since it was last changed. Each checkpoint does this
@@ -52,6 +53,8 @@ struct alignas(64) Segment {
     if (std::exchange(generation, current_generation) != current_generation) std::swap(active, frozen);
   }
   void prefetch() const { prefetch_object(this, 3 * alignof(Segment)); }
+  // All its leaves are inline, or none.
+  bool has_inline_leaves() const { return !leaves.empty() && leaves.front().is_inline(); }
   bool is_empty() const { return leaves.empty() && active.extents.is_empty() && frozen.extents.is_empty(); }
   uint64_t get_block_count_bound() const {
     return uint64_t{merged_block_count} + active.added_block_count + frozen.added_block_count;
