@@ -130,6 +130,16 @@ Task<> BlockReader::reread_marked_blocks(const Segment& segment, BlockRange rang
   }
 }
 
+Task<Buffer> BlockReader::read_torn_data(TornBlock block) {
+  const TimePoint start = state_.environment.get_time();
+  if (block.data_sector == 0 || start < torn_reread_times_[block.data_sector]) co_return Buffer();
+  Buffer data =
+      co_await state_.drive.reread_block({{.payload = block.data_sector, .checksum = block.run.checksum},
+                                          static_cast<uint32_t>(block.data_hash)});
+  torn_reread_times_[block.data_sector] = get_reread_time(start);
+  co_return data;
+}
+
 void BlockReader::overlay_torn_blocks(BlockRange range, ReadMode mode, RunBuffer& result,
                                       ExtentList& extents) {
   RunList& runs = result.runs;

@@ -16,6 +16,7 @@ class BlockReader {
                     CachePolicy policy = CachePolicy::kAllow);
   // What the map holds for one block. Precondition: the caller holds a pin, and an operation on the block.
   Task<std::optional<HashedEntry>> find_extent(const Segment& segment, uint32_t block);
+  Task<Buffer> read_torn_data(TornBlock block);
 
  private:
   // One for each run of a result whose data is read.
@@ -39,6 +40,7 @@ class BlockReader {
 
   StoreState& state_;
   SpaceManager& space_;
+  std::map<uint64_t, TimePoint> torn_reread_times_;  // By data_sector.
 };
 
 }  // namespace twinblock::store

@@ -226,6 +226,8 @@ class LogStructuredStore final : public BlockStore {
     return reader_.read(range, ReadMode::kData, kMaxDataBlockCount, result, TornBlockView::kPreviousContent);
   }
 
+  Task<Buffer> read_torn_data(TornBlock block) override { return reader_.read_torn_data(block); }
+
   Task<Status> add_torn_block(SegmentId segment, BlockRun run) override {
     return torn_block_editor_.add_block({segment, run});
   }

@@ -64,6 +64,8 @@ struct TornBlock {
   SegmentId segment;
   BlockRun run;                  // One block.
   uint64_t commit_sequence = 0;  // 0 if it was torn on another drive.
+  uint64_t data_sector = 0;      // 0 if the address or the hash is unknown.
+  uint64_t data_hash = 0;
 
   BlockRange get_range() const { return {segment, run.first_block, 1}; }
 };
@@ -139,6 +141,8 @@ class BlockStore {
   virtual std::vector<TornBlock> list_torn_blocks(GroupId group_id) const = 0;
   // As read() in ReadMode::kData, but with the previous content of the torn blocks.
   virtual Task<Status> read_previous_content(BlockRange range, RunBuffer& result) = 0;
+  // Reads the torn data again, because its fault may have been transient. Empty unless it is intact.
+  virtual Task<Buffer> read_torn_data(TornBlock block) = 0;
   // Lists a block that is torn on a mirror, and whose entry this drive may have lost.
   virtual Task<Status> add_torn_block(SegmentId segment, BlockRun run) = 0;
   // Durably returns to the previous content, which becomes unsettled if it is above `mirrored_version`.

@@ -175,6 +175,7 @@ class CheckpointReader {
              load_object<CheckpointPageDigests>(bytes).leaf_count * sizeof(uint64_t);
     }
     if (record.tag == CheckpointTag::kTornBlock) return sizeof(CheckpointTornBlock);
+    if (record.tag == CheckpointTag::kTornData) return sizeof(CheckpointTornData);
     if (record.tag != CheckpointTag::kSegment) return sizeof(CheckpointZone);
     if (bytes.size() < sizeof(CheckpointSegment)) return UINT64_MAX;
     const auto segment = load_object<CheckpointSegment>(bytes);
@@ -199,12 +200,10 @@ class CheckpointReader {
         return restore_page_digests(item);
       case CheckpointTag::kZone:
         return state_.zones.restore_zone(load_object<CheckpointZone>(item));
-      case CheckpointTag::kTornBlock: {
-        const auto block = load_object<CheckpointTornBlock>(item);
-        if (block.run.block_count != 1 || block.run.first_block >= kMaxSegmentBlockCount) return false;
-        state_.map.apply_torn_block({block.segment, block.run, block.commit_sequence});
-        return true;
-      }
+      case CheckpointTag::kTornBlock:
+        return restore_torn_block({load_object<CheckpointTornBlock>(item)});
+      case CheckpointTag::kTornData:
+        return restore_torn_block(load_object<CheckpointTornData>(item));
       case CheckpointTag::kRecord: {
         const std::string_view text = to_text(item.subspan(sizeof(CheckpointRecord)));
         const uint32_t key_size = load_object<CheckpointRecord>(item).key_size_bytes;
@@ -212,6 +211,13 @@ class CheckpointReader {
       }
     }
     return false;
+  }
+
+  bool restore_torn_block(const CheckpointTornData& saved) {
+    const CheckpointTornBlock& block = saved.block;
+    if (block.run.block_count != 1 || block.run.first_block >= kMaxSegmentBlockCount) return false;
+    state_.map.apply_torn_block({block.segment, block.run, block.commit_sequence, saved.sector, saved.hash});
+    return saved.sector == 0 || state_.geometry.is_valid_block(Sector{saved.sector});
   }
 
   bool restore_record(std::string_view key, std::string_view value) {
@@ -307,9 +313,13 @@ Task<std::vector<Sector>> write_checkpoint(StoreState& state, Pacer& pacer, Slot
   }
 
   for (const TornBlock& block : snapshot.torn_blocks) {
-    const CheckpointTornBlock saved{
-        .segment = block.segment, .run = block.run, .commit_sequence = block.commit_sequence};
-    co_await stream.append(get_object_bytes(saved));
+    CheckpointTornData saved{
+        {.segment = block.segment, .run = block.run, .commit_sequence = block.commit_sequence},
+        block.data_sector,
+        block.data_hash};
+    const bool has_data = block.data_sector != 0 && state.superblock.is_redundant();
+    if (has_data) saved.block.tag = CheckpointTag::kTornData;
+    co_await stream.append(has_data ? get_object_bytes(saved) : get_object_bytes(saved.block));
   }
 
   if (const DamageMarks& marks = state.map.get_damage_marks(); !marks.is_empty())

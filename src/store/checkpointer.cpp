@@ -15,6 +15,7 @@ constexpr uint32_t kMaxZonesPerWrite = 12;
 Task<bool> Checkpointer::write_next_checkpoint(bool is_space_short) {
   const LogPosition log_start = state_.log.begin_new_tail();
   state_.zones.truncate_tail();
+  state_.zones.pin_zones(state_.map.get_torn_blocks().list_data_sectors());
   const BlockMap::Snapshot snapshot = state_.map.freeze();
   std::optional<uint64_t> empty_list_insertion_count;
   if (snapshot.torn_blocks.empty())
@@ -63,7 +64,7 @@ Task<std::vector<Checkpointer::Candidate>> Checkpointer::list_candidates() {
   std::vector<std::vector<Candidate>> buckets(slots_per_zone);
   for (uint32_t index = 1; index < state_.zones.get_zone_limit(); ++index) {
     const ZoneAllocator::Zone& zone = state_.zones.get_zone(index);
-    if (zone.state == ZoneState::kLog) {
+    if (zone.state == ZoneState::kLog && !state_.zones.is_pinned(index)) {
       const uint32_t live_count = std::min(zone.count_used_slots() + zone.unmerged_count, slots_per_zone - 1);
       if (live_count > 0) buckets[live_count].push_back({index, live_count});
     }

@@ -288,7 +288,7 @@ constexpr uint32_t kCheckpointPayloadSize = kBlockSize - sizeof(CheckpointPageHe
 uint32_t get_initial_checkpoint_checksum(uint64_t salt, uint64_t generation);
 uint32_t compute_checkpoint_checksum(ByteSpan page, uint32_t previous);
 
-enum class CheckpointTag : uint32_t { kSegment = 1, kRecord, kZone, kTornBlock, kPageDigests };
+enum class CheckpointTag : uint32_t { kSegment = 1, kRecord, kZone, kTornBlock, kPageDigests, kTornData };
 
 // Followed by its leaves, then its unsettled runs.
 struct CheckpointSegment {
@@ -319,6 +319,13 @@ struct CheckpointTornBlock {
   SegmentId segment;
   BlockRun run;
   uint64_t commit_sequence = 0;
+};
+
+// A torn block with the address of its data. Only in kRedundantFormatVersion.
+struct CheckpointTornData {
+  CheckpointTornBlock block;
+  uint64_t sector = 0;
+  uint64_t hash = 0;
 };
 
 static_assert(sizeof(CheckpointSegment) == 32 && sizeof(CheckpointRecord) == 12 &&

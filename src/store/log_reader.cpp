@@ -93,10 +93,7 @@ class LogReader {
           end.stale_copy_offsets = {get_offset(*last) + get_copy_offset(geometry_, last->header)};
         co_return end;
       }
-      record_bytes.resize(last->header.head_size_bytes + last->header.data_block_count * kBlockSize);
-      encode_record(geometry_, last->header, last->entries, record_bytes);
-      // It may be readable from a cache without being durable. Writing the same bytes cannot tear it.
-      TWINBLOCK_CO_RETURN_IF_ERROR(co_await drive_.write_durably(get_offset(*last), record_bytes));
+      TWINBLOCK_CO_RETURN_IF_ERROR(co_await rewrite_record(*last, record_bytes));
       // Without an unused element, the blocks replace their previous content and count as damaged (R4).
       if (find_torn_record(0) != nullptr) last->torn_blocks = find_damaged_blocks(*last, record_bytes);
       if (last->torn_blocks != SlotBitmap{})
@@ -262,7 +259,25 @@ class LogReader {
     co_return may_have_record && !is_above_watermark(position.record_sequence);
   }
 
-  // The record is rewritten as it was read, which would make a transient fault permanent.
+  // It may be readable from a cache without being durable. Writing the same bytes cannot tear it, but writing
+  // a damaged block would make a transient fault permanent.
+  Task<Status> rewrite_record(const LogRecord& last, Buffer& record_bytes) {
+    const RecordHeader& header = last.header;
+    record_bytes.resize(header.head_size_bytes + header.data_block_count * kBlockSize);
+    encode_record(geometry_, header, last.entries, record_bytes);
+    const SlotBitmap damaged_blocks = find_damaged_blocks(last, record_bytes);
+    for (size_t index = 0, start = 0; index <= header.data_block_count; ++index) {
+      const bool is_end = index == header.data_block_count;
+      if (!is_end && !is_slot_set(damaged_blocks, index)) continue;
+      const size_t end = is_end ? record_bytes.size() : header.head_size_bytes + index * kBlockSize;
+      const ByteSpan bytes = ByteSpan(record_bytes).subspan(start, end - start);
+      if (!bytes.empty())
+        TWINBLOCK_CO_RETURN_IF_ERROR(co_await drive_.write_durably(get_offset(last) + start, bytes));
+      start = end + kBlockSize;
+    }
+    co_return Status();
+  }
+
   Task<> reread_damaged_blocks(const LogRecord& last, Buffer& record_bytes) {
     const SlotBitmap damaged_blocks = find_damaged_blocks(last, record_bytes);
     Buffer block(kBlockSize);

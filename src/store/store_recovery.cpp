@@ -55,7 +55,9 @@ class LogReplayer {
           if (data_block_index_ == kMaxSlotsPerZone) return false;
           extent = data_extents_[data_block_index_];
           if (is_slot_set(record.torn_blocks, data_block_index_++)) {
-            state_.map.apply_torn_block({entry.segment, extent.to_run(), record.header.commit_sequence});
+            const uint64_t data_sector = extent.hash == 0 ? 0 : extent.payload;
+            state_.map.apply_torn_block(
+                {entry.segment, extent.to_run(), record.header.commit_sequence, data_sector, extent.hash});
             return true;
           }
           state_.zones.add_unmerged_block(extent.get_sector());
@@ -162,6 +164,7 @@ Task<Status> recover_store(StoreState& state, Drive& drive) {
   Result<LogEnd> end = co_await replay_log(
       drive, state.superblock, [&](const LogRecord& record) { return replayer.apply_record(record); });
   if (!end.is_ok()) co_return end.get_status();
+  state.zones.pin_zones(state.map.get_torn_blocks().list_data_sectors());
   state.zones.finish_restore();
   state.zones.set_zone_initializer(std::bind_front(erase_stale_records, std::ref(state)));
   // The count is durable before the record is erased, so another crash cannot hide it.

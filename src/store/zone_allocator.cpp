@@ -83,6 +83,7 @@ void ZoneAllocator::finish_restore() {
   for (uint32_t index = zones_.size() - 1; index > 0; --index) {
     Zone& zone = zones_[index];
     if (zone.state == ZoneState::kUnbacked) unbacked_zones_.push_back(index);
+    if (zone.state == ZoneState::kFree && is_pinned(index)) zone.state = ZoneState::kLog;
     if (zone.state == ZoneState::kFree) {
       zone.state = ZoneState::kUnbacked;
       formerly_backed_zones_.insert(index);
@@ -208,6 +209,15 @@ void ZoneAllocator::cancel_incomplete_evacuations() {
   }
 }
 
+void ZoneAllocator::pin_zones(std::span<const Sector> sectors) {
+  pinned_zones_.clear();
+  const uint32_t max_count =
+      is_backing_exhausted_ ? get_backed_zone_count() / 256 : geometry_.log_zone_count / 8;
+  for (const Sector sector : sectors) {
+    if (pinned_zones_.size() < max_count) pinned_zones_.insert(geometry_.get_zone(sector));
+  }
+}
+
 void ZoneAllocator::truncate_tail() {
   for (; tail_zones_.size() > 2; tail_zones_.pop_front()) {
     Zone& zone = zones_[tail_zones_.front()];
@@ -325,7 +335,7 @@ uint32_t ZoneAllocator::release_freed_space(uint32_t index) {
   const uint32_t slots_per_zone = geometry_.get_slots_per_zone();
   // An evacuated zone still counts the blocks of damaged map pages, which nothing refers to any more.
   if (zone.state == ZoneState::kEvacuating ||
-      (zone.state == ZoneState::kLog && zone.count_used_slots() == 0)) {
+      (zone.state == ZoneState::kLog && zone.count_used_slots() == 0 && !is_pinned(index))) {
     free_zone(index);
     return slots_per_zone;
   }

@@ -86,6 +86,9 @@ class ZoneAllocator {
     ++zone.unmerged_count;
     zone.has_unaligned_block |= to_integer(sector) % kSectorsPerBlock != 0;
   }
+  // Until the next call, a few log zones with these sectors are not reclaimed, even without a live block.
+  void pin_zones(std::span<const Sector> sectors);
+  bool is_pinned(uint32_t zone) const { return pinned_zones_.contains(zone); }
   // Moves all of the tail but its current and next zone out of it, for a checkpoint that covers them.
   void truncate_tail();
   // Turns a log zone into a slot zone whose holes are its garbage, if its blocks are aligned and merged.
@@ -157,6 +160,7 @@ class ZoneAllocator {
   std::map<Sector, TimePoint> retained_blocks_;
   std::map<uint32_t, std::vector<Sector>> retained_zones_;  // With their blocks.
   std::set<Sector> unaligned_blocks_;
+  std::set<uint32_t> pinned_zones_;
   std::deque<uint32_t> tail_zones_;
   // By SlotUse: the hole count and index of each slot zone that has holes and is not open.
   std::array<std::set<std::pair<uint32_t, uint32_t>>, 2> zones_by_hole_count_;

@@ -83,7 +83,7 @@ class BlockMap {
   uint64_t get_unsettled_count() const { return unsettled_count_; }
   // In a checkpoint, with the torn blocks, damage marks and loss hints.
   uint64_t get_record_bytes() const {
-    return record_bytes_ + torn_blocks_.get_size() * sizeof(CheckpointTornBlock) +
+    return record_bytes_ + torn_blocks_.get_size() * sizeof(CheckpointTornData) +
            damage_marks_.get_checkpoint_bytes() +
            loss_hints_.size() * (sizeof(CheckpointRecord) + kLossHintsKey.size() + sizeof(SegmentId));
   }

@@ -17,6 +17,14 @@ std::vector<TornBlock> TornBlockList::list_blocks(const BlockRange& range) const
   return blocks;
 }
 
+std::vector<Sector> TornBlockList::list_data_sectors() const {
+  std::vector<Sector> sectors;
+  for (const auto& [key, block] : blocks_) {
+    if (block.data_sector != 0) sectors.push_back(Sector{block.data_sector});
+  }
+  return sectors;
+}
+
 void TornBlockList::insert(TornBlock block) {
   TWINBLOCK_CHECK(block.run.block_count == 1);
   block.run.flags = kRunDamaged | kRunTorn | kRunUnsettled;

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "store/block_store.h"
+#include "store/disk_format.h"
 
 namespace twinblock::store {
 
@@ -19,6 +20,7 @@ class TornBlockList {
   // Both are sorted by segment, block and version.
   std::vector<TornBlock> list_blocks() const;
   std::vector<TornBlock> list_blocks(const BlockRange& range) const;
+  std::vector<Sector> list_data_sectors() const;
 
   void insert(TornBlock block);
   void erase(const TornBlock& block) { blocks_.erase(make_key(block)); }

@@ -323,6 +323,10 @@ Task<Result<bool>> resolve_torn_block(ReplicaContext& context, TornBlock torn) {
     }
     mirrored_version =
         is_in_sync(context.group.replicas(*index)) ? (*states)[*index].version : torn.run.version;
+  } else if (const Buffer data = co_await context.store.read_torn_data(torn); !data.empty()) {
+    torn.run.flags = kRunUnsettled;
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await context.store_runs(torn.segment, {&torn.run, 1}, data));
+    co_return true;
   } else if (context.group.accepts_torn_blocks() || !is_rule_enabled(ProtocolRule::kR7)) {
     mark_coverage("torn_block_accepted");
     spdlog::warn("{} is torn and returns to its previous content, as an operator has accepted",

@@ -155,15 +155,20 @@ TEST_F(KnownIssueOfTransientFaults, BlockReturnsAfterALongFaultInItsMapPage) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_intact), "is_intact");
 }
 
-TEST_F(KnownIssueOfTransientFaults, LastCommitReturnsAfterAFaultThatOutlastsAStart) {
+TEST_F(TransientFaultTest, LastCommitReturnsAfterAFaultThatOutlastsAStart) {
   write({0, 1, 10});
   misread(find_first_block(), UINT32_MAX);
   restart();
   ASSERT_LT(disk->faults.misread_count, UINT32_MAX);
+  for (uint64_t version = 11; version < 200; ++version) {
+    write({0, 64, version}, kOtherSegment);
+    if (version % 70 == 0) restart();
+  }
+  const TornBlock block = store->list_torn_blocks(kSegment.group_id).at(0);
+  EXPECT_TRUE(simulation.run_task(store->read_torn_data(block)).empty());
   misread(0, 0);
-  restart();
-  const bool is_intact = has_block(0, 10);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_intact), "is_intact");
+  simulation.run_for(1s);
+  EXPECT_TRUE(std::ranges::equal(simulation.run_task(store->read_torn_data(block)), make_block(0, 10)));
 }
 
 }  // namespace
