@@ -23,5 +23,3 @@ live. Later checkpoints try again, without counting on the zone's space. A drive
 
 Each such block at first held up to 1 MiB until it was restored or overwritten, which
 [exhausted the free zones](corrupt-blocks-exhaust-free-zones.md) even beside an intact mirror.
-An uncached map page that fails five reads on an otherwise readable drive is still
-replaced, and its blocks then need another replica.

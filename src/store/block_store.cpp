@@ -154,6 +154,10 @@ class LogStructuredStore final : public BlockStore {
     return verifier_.verify_recovery_metadata(std::move(pace_read));
   }
 
+  Task<Status> restore_lost_pages(GroupId group_id) override {
+    return verifier_.restore_lost_pages(group_id);
+  }
+
   void settle(SegmentId segment_id, RunSpan runs) override {
     Segment* segment = state_.map.find_segment(segment_id);
     if (segment == nullptr || !state_.drive.get_failure().is_ok()) return;

@@ -124,6 +124,8 @@ class BlockStore {
   virtual std::vector<BlockRange> list_damaged_blocks(BlockRange previous, size_t max_count) = 0;
   // Reads the superblocks, the checkpoint and the log tail, and replaces them all if one is damaged.
   virtual Task<> verify_recovery_metadata(ReadPacer pace_read) = 0;
+  // R10: blocks that are still suspect because of a damaged map page return, if that page is intact again.
+  virtual Task<Status> restore_lost_pages(GroupId group_id) = 0;
 
   // T4: clears the unsettled flag of the blocks whose stored version equals that of their run. Durable within
   // about 100 ms, or with the next checkpoint if the log has no free zone.

@@ -226,6 +226,12 @@ class CheckpointReader {
     } else if (key == BlockMap::kLossHintsKey) {
       for (; value.size() >= sizeof(SegmentId); value.remove_prefix(sizeof(SegmentId)))
         state_.map.get_loss_hints().insert(load_object<SegmentId>(to_bytes(value)));
+    } else if (key == LostPageList::kRecordKey) {
+      for (; value.size() >= sizeof(LostLeaf); value.remove_prefix(sizeof(LostLeaf))) {
+        const auto lost = load_object<LostLeaf>(to_bytes(value));
+        if (!is_valid_slot(lost.leaf.get_sector()) || lost.leaf.extent_count > kEntriesPerPage) return false;
+        state_.map.get_lost_pages().leaves.push_back(lost);
+      }
     } else if (key == ZoneAllocator::kUnalignedBlocksKey) {
       for (; value.size() >= sizeof(Sector); value.remove_prefix(sizeof(Sector))) {
         if (!state_.zones.restore_unaligned_block(load_object<Sector>(to_bytes(value)))) return false;
@@ -328,6 +334,9 @@ Task<std::vector<Sector>> write_checkpoint(StoreState& state, Pacer& pacer, Slot
   for (const SegmentId& segment_id : state.map.get_loss_hints())
     loss_hints += to_text(get_object_bytes(segment_id));
   if (!loss_hints.empty()) co_await stream.append_record(std::string(BlockMap::kLossHintsKey), loss_hints);
+  if (const std::span leaves = state.map.get_lost_pages().leaves; !leaves.empty())
+    co_await stream.append_record(std::string(LostPageList::kRecordKey),
+                                  std::string(to_text(std::as_bytes(leaves))));
   std::string unaligned_blocks;
   for (const Sector sector : state.zones.get_unaligned_blocks())
     unaligned_blocks += to_text(get_object_bytes(sector));

@@ -22,6 +22,22 @@ Task<> MetadataVerifier::verify_map_pages(BlockRange range) {
   }
 }
 
+Task<Status> MetadataVerifier::restore_lost_pages(GroupId group_id) {
+  std::vector<LostLeaf> leaves = state_.list_lost_leaves(group_id);
+  leaves.resize(std::min(leaves.size(), LostPageList::kMaxLeafCount));
+  bool has_readable_page = false;
+  for (const LostLeaf& lost : leaves) {
+    MapPage page = co_await state_.pages.reread_page(lost.leaf);
+    if (page.extents.empty()) continue;
+    spdlog::warn("drive {}: the map page at offset {} is intact again", drive_.get_path(),
+                 get_offset_bytes(lost.leaf.get_sector()));
+    state_.map.get_lost_pages().readable_pages.push_back({lost, std::move(page.extents)});
+    has_readable_page = true;
+  }
+  if (!has_readable_page) co_return Status();
+  co_return co_await space_.wait_for_checkpoint();
+}
+
 Task<bool> MetadataVerifier::are_superblocks_intact(uint64_t generation) {
   Buffer bytes(kBlockSize);
   for (size_t copy = 0; copy < Superblock::kCopyCount; ++copy) {

@@ -15,6 +15,7 @@ class MetadataVerifier {
   Task<> verify_map_pages(BlockRange range);
   // See BlockStore.
   Task<> verify_recovery_metadata(ReadPacer pace_read);
+  Task<Status> restore_lost_pages(GroupId group_id);
 
  private:
   Task<bool> are_superblocks_intact(uint64_t generation);

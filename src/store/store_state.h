@@ -51,6 +51,18 @@ struct StoreState {
     co_return Status();
   }
 
+  // Also those that no checkpoint has replaced yet.
+  std::vector<LostLeaf> list_lost_leaves(GroupId group_id) {
+    std::vector<LostLeaf> leaves = map.get_lost_pages().leaves;
+    std::erase_if(leaves, [&](const LostLeaf& lost) { return lost.segment.group_id != group_id; });
+    for (const Segment* segment : map.list_segments(group_id)) {
+      for (const Leaf& leaf : segment->leaves) {
+        if (pages.is_damaged(leaf)) leaves.push_back({segment->id, leaf});
+      }
+    }
+    return leaves;
+  }
+
   Environment& environment;
   Superblock superblock;
   const Geometry geometry;

@@ -198,6 +198,20 @@ void ZoneAllocator::retain_block(Sector sector, TimePoint retry_time) {
   retained_zones_[geometry_.get_zone(sector)].push_back(sector);
 }
 
+void ZoneAllocator::retain_remaining_blocks(TimePoint retry_time) {
+  const uint32_t slot_count = geometry_.get_slots_per_zone();
+  for (uint32_t index = 1; index < evacuating_zones_.size(); ++index) {
+    for (uint32_t slot = 0; evacuating_zones_[index] && slot < slot_count; ++slot) {
+      if (!is_slot_set(zones_[index].used_slots, slot)) continue;
+      // Only the slot in which the block starts is known.
+      const bool may_be_unaligned = zones_[index].has_unaligned_block && slot + 1 < slot_count;
+      retain_block(get_sector_at(geometry_.get_zone_offset(index) + slot * kBlockSize +
+                                 (may_be_unaligned ? kSectorSize : 0)),
+                   retry_time);
+    }
+  }
+}
+
 void ZoneAllocator::cancel_incomplete_evacuations() {
   for (const auto& [sector, retry_time] : std::exchange(retained_blocks_, {})) {
     const uint32_t index = geometry_.get_zone(sector);

@@ -104,6 +104,8 @@ class ZoneAllocator {
   }
   // Notes a block of an evacuating zone that could not be copied.
   void retain_block(Sector sector, TimePoint retry_time);
+  // The same for all that is left in the evacuating zones after the merge: the blocks of lost pages.
+  void retain_remaining_blocks(TimePoint retry_time);
   // A retained zone is a log zone whose only live blocks are those that evacuation could not copy.
   bool is_in_retained_zone(Sector sector) const {
     return retained_zones_.contains(geometry_.get_zone(sector));

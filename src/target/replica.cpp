@@ -214,7 +214,10 @@ Task<bool> Replica::prepare_service(ReplicaContext& context) {
 Task<> Replica::prepare_damaged_replica(ReplicaContext& context) {
   const bool is_serving_phase = context.group.phase() == pb::GROUP_PHASE_SERVING;
   const bool is_only_copy = list_other_in_sync_replicas(context).empty();
-  if (is_only_copy || !is_serving_phase) co_await find_metadata_damage();
+  if (is_only_copy || !is_serving_phase) {
+    co_await find_metadata_damage();
+    drive_.check_result(co_await context.store.restore_lost_pages(group_id_));
+  }
   // Another in_sync replica may have what the damage destroyed, so only a merge may declare it lost.
   if (is_serving_phase ? !is_only_copy && damage_state_ != DamageState::kMerged
                        : does_merge_rely_on_own_map(context))

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "store/map/damage_marks.h"
+#include "store/map/lost_page_list.h"
 #include "store/map/segment.h"
 #include "store/map/torn_block_list.h"
 
@@ -44,6 +45,7 @@ class BlockMap {
   const TornBlockList& get_torn_blocks() const { return torn_blocks_; }
   TornBlockList& get_torn_blocks() { return torn_blocks_; }
   DamageMarks& get_damage_marks() { return damage_marks_; }
+  LostPageList& get_lost_pages() { return lost_pages_; }
   // See BlockStore::list_loss_hints(). A checkpoint saves them as a record with kLossHintsKey.
   static constexpr std::string_view kLossHintsKey = "loss-hints/1";
   std::set<SegmentId>& get_loss_hints() { return loss_hints_; }
@@ -84,7 +86,7 @@ class BlockMap {
   // In a checkpoint, with the torn blocks, damage marks and loss hints.
   uint64_t get_record_bytes() const {
     return record_bytes_ + torn_blocks_.get_size() * sizeof(CheckpointTornData) +
-           damage_marks_.get_checkpoint_bytes() +
+           damage_marks_.get_checkpoint_bytes() + lost_pages_.leaves.size() * sizeof(LostLeaf) +
            loss_hints_.size() * (sizeof(CheckpointRecord) + kLossHintsKey.size() + sizeof(SegmentId));
   }
   // Upper bounds for the last durable checkpoint and for each one that the entries so far can lead to.
@@ -102,6 +104,7 @@ class BlockMap {
   std::map<std::string, std::string> records_;
   TornBlockList torn_blocks_;
   DamageMarks damage_marks_;
+  LostPageList lost_pages_;
   std::set<SegmentId> loss_hints_;
   ChangeCounters active_changes_;
   bool is_snapshot_inexact_ = false;

@@ -48,8 +48,14 @@ void mark_damaged_block(StoreState& state, const Segment& segment, const HashedE
 }  // namespace
 
 Task<> MapMerger::merge_snapshot(const BlockMap::Snapshot& snapshot) {
+  LostPageList& lost_pages = state_.map.get_lost_pages();
+  readable_pages_ = std::exchange(lost_pages.readable_pages, {});
+  // The previous checkpoint may have freed a page since it was read.
+  std::erase_if(readable_pages_, [&](const LostPageList::ReadablePage& page) {
+    return std::ranges::count(state_.list_lost_leaves(page.lost.segment.group_id), page.lost) == 0;
+  });
   const bool visits_every_segment =
-      std::exchange(state_.has_unreplaced_damaged_page, false) || is_evacuating_;
+      std::exchange(state_.has_unreplaced_damaged_page, false) || is_evacuating_ || !readable_pages_.empty();
   for (size_t index = 0; index < snapshot.segment_count; ++index) {
     Segment& segment = *state_.map.get_snapshot_segment(index);
     segment.advance_generation(snapshot.generation);
@@ -64,9 +70,59 @@ Task<> MapMerger::merge_snapshot(const BlockMap::Snapshot& snapshot) {
     co_await pacer_.add_work(20 * kMapEntryCost);
   }
   co_await install_merged_segments();
+  co_await release_lost_pages();
+  if (!lost_pages.leaves.empty())
+    state_.zones.retain_remaining_blocks(state_.environment.get_time() + kMinEvacuationDelay);
   state_.zones.cancel_incomplete_evacuations();
-  if (has_freed_damaged_page_ && state_.drive.get_failure().is_ok())
+  if (has_freed_damaged_page_ && lost_pages.leaves.empty() && state_.drive.get_failure().is_ok())
     co_await free_unreferenced_blocks(snapshot);
+}
+
+Task<bool> MapMerger::has_suspect_block(LostLeaf lost) {
+  const Segment* segment = state_.map.find_segment(lost.segment);
+  for (size_t index = 0; segment != nullptr && index < segment->leaves.size(); ++index) {
+    const Leaf& leaf = segment->leaves[index];
+    if (leaf.end_block <= lost.leaf.first_block || leaf.first_block >= lost.leaf.end_block) continue;
+    if (state_.pages.find_page(leaf).empty()) co_await load_pages(*segment, index, false);
+    if (std::ranges::any_of(state_.pages.find_page(leaf), std::bind_front(&LostLeaf::explains_extent, &lost)))
+      co_return true;
+  }
+  co_return false;
+}
+
+Task<> MapMerger::release_lost_pages() {
+  std::vector<LostLeaf>& leaves = state_.map.get_lost_pages().leaves;
+  std::vector<LostLeaf> kept_leaves;
+  for (const LostLeaf& lost : leaves) {
+    // A copy from another replica must fit beside the kept blocks, each of which can take two slots.
+    const bool can_keep_page =
+        state_.superblock.is_redundant() && kept_leaves.size() < LostPageList::kMaxLeafCount &&
+        !state_.zones.is_backing_exhausted() &&
+        state_.budget.has_capacity(2 * (kept_leaves.size() + 1) * kEntriesPerPage, WriteClass::kRepair);
+    if (!can_keep_page) {
+      // Their blocks can be freed only together.
+      kept_leaves.clear();
+      break;
+    }
+    if (co_await has_suspect_block(lost)) kept_leaves.push_back(lost);
+  }
+  has_freed_damaged_page_ = kept_leaves.size() < leaves.size();
+  leaves = std::move(kept_leaves);
+}
+
+bool MapMerger::try_restore_extents(const HashedEntry& suspect) {
+  Segment& segment = *current_.segment;
+  const auto page = std::ranges::find_if(readable_pages_, [&](const LostPageList::ReadablePage& candidate) {
+    return candidate.lost.segment == segment.id && candidate.lost.explains_extent(suspect);
+  });
+  if (page == readable_pages_.end()) return false;
+  segment.max_version = std::max(segment.max_version, page->lost.leaf.max_version);
+  for (const HashedEntry& extent : page->extents) {
+    const uint32_t first_block = std::max(extent.get_first_block(), suspect.get_first_block());
+    const uint32_t end_block = std::min(extent.get_end_block(), suspect.get_end_block());
+    if (first_block < end_block) output_.push_back(extent.get_slice(first_block, end_block));
+  }
+  return true;
 }
 
 Task<> MapMerger::free_unreferenced_blocks(const BlockMap::Snapshot& snapshot) {
@@ -102,7 +158,7 @@ Task<> MapMerger::free_segment(Segment& segment) {
     for (const HashedEntry& extent : state_.pages.find_page(leaf)) {
       if (extent.has_data()) state_.zones.remove_reference(extent.get_sector());
     }
-    free_page(leaf);
+    free_page(segment, leaf);
     co_await pacer_.add_work(2 * kPageCost);
   }
 }
@@ -128,6 +184,8 @@ Task<> MapMerger::merge_segment(Segment& segment) {
   current_ = {.segment = &segment, .block_count = segment.merged_block_count};
   current_.leaves.reserve(segment.leaves.size());
   output_end_block_ = 0;
+  const bool has_readable_page =
+      std::ranges::any_of(readable_pages_, [&](const auto& page) { return page.lost.segment == segment.id; });
   Cursor overlay = segment.frozen.extents.find(0);
   for (size_t index = 0; index < std::max<size_t>(segment.leaves.size(), 1); ++index) {
     const uint32_t limit_block = get_limit_block(segment, index);
@@ -135,7 +193,7 @@ Task<> MapMerger::merge_segment(Segment& segment) {
     const Leaf* leaf = index < segment.leaves.size() ? &segment.leaves[index] : nullptr;
     if (leaf != nullptr) {
       // Output that is too short for pages of the minimum size absorbs the next page.
-      bool is_changed = leaf->is_inline() || overlay.starts_before(limit_block) ||
+      bool is_changed = has_readable_page || leaf->is_inline() || overlay.starts_before(limit_block) ||
                         output_end_block_ > leaf->first_block ||
                         output_.size() < count_pages(output_.size()) * kMinEntriesPerPage ||
                         state_.pages.needs_rewrite(*leaf);
@@ -159,7 +217,7 @@ Task<> MapMerger::merge_segment(Segment& segment) {
       page = remaining_input_;
       co_await write_output(kFullPageThreshold);
     }
-    if (leaf != nullptr) free_page(*leaf);
+    if (leaf != nullptr) free_page(segment, *leaf);
     co_await write_output(kFullPageThreshold);
     co_await pacer_.add_work(kPageCost);
   }
@@ -176,9 +234,12 @@ bool MapMerger::has_evacuating_block(std::span<const HashedEntry> page) const {
   });
 }
 
-void MapMerger::free_page(const Leaf& leaf) {
-  has_freed_damaged_page_ |= state_.pages.is_damaged(leaf);
-  state_.zones.remove_reference(leaf.get_sector());
+void MapMerger::free_page(const Segment& segment, const Leaf& leaf) {
+  if (state_.pages.is_damaged(leaf)) {
+    state_.map.get_lost_pages().leaves.push_back({segment.id, leaf});
+  } else {
+    state_.zones.remove_reference(leaf.get_sector());
+  }
   state_.pages.evict_page(leaf);
 }
 
@@ -216,7 +277,7 @@ bool MapMerger::merge_extents(std::span<const HashedEntry>& page, Cursor& overla
 
 void MapMerger::add_output(const HashedEntry& extent) {
   output_end_block_ = extent.get_end_block();
-  if (extent.is_never_written()) return;
+  if (extent.is_never_written() || (!readable_pages_.empty() && try_restore_extents(extent))) return;
   if (!output_.empty() && can_coalesce(output_.back(), extent)) {
     output_.back().payload += extent.payload;
   } else {

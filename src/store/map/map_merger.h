@@ -31,7 +31,7 @@ class MapMerger {
   // Reads the page of a leaf, and later pages of the segment that are likely to be needed.
   Task<> load_pages(const Segment& segment, size_t leaf_index, bool is_every_page_needed);
   bool has_evacuating_block(std::span<const HashedEntry> page) const;
-  void free_page(const Leaf& leaf);
+  void free_page(const Segment& segment, const Leaf& leaf);
   // Consumes `page` and the overlay extents before `limit_block`. Returns false if the output filled first.
   bool merge_extents(std::span<const HashedEntry>& page, Cursor& overlay, uint32_t limit_block);
   void add_output(const HashedEntry& extent);
@@ -45,6 +45,11 @@ class MapMerger {
   Task<> revert_copies(const Segment& segment, Leaf& leaf, std::span<const SlotWriter::FailedCopy> copies);
   Task<> revert_failed_copies(MergedSegment& merged, const SlotWriter::FailedCopies& copies);
   Task<> install_merged_segments();
+  // Adds what a readable lost page has for the blocks of `suspect`. Returns false if there is no such page.
+  bool try_restore_extents(const HashedEntry& suspect);
+  // Forgets the lost pages that have no suspect block left, or whose space is needed.
+  Task<> release_lost_pages();
+  Task<bool> has_suspect_block(LostLeaf lost);
   // Frees the blocks of the damaged pages that were replaced, which only a scan of all other pages can find.
   Task<> free_unreferenced_blocks(const BlockMap::Snapshot& snapshot);
 
@@ -53,6 +58,7 @@ class MapMerger {
   SlotWriter& writer_;
   const bool is_evacuating_;
   bool has_freed_damaged_page_ = false;
+  std::vector<LostPageList::ReadablePage> readable_pages_;
   MergedSegment current_;
   uint32_t output_end_block_ = 0;
   std::vector<HashedEntry> output_;

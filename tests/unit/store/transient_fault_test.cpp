@@ -1,6 +1,4 @@
 // Reads that return wrong bytes from an intact medium.
-#include <gtest/gtest-spi.h>
-
 #include "unit/store/store_harness.h"
 
 namespace twinblock {
@@ -141,18 +139,47 @@ TEST_F(TransientFaultTest, CheckpointKeepsNoMapPageWhoseZonesItFrees) {
   EXPECT_EQ(read(0, 1, ReadMode::kMetadata).runs.at(0).flags, kRunSuspect);
 }
 
-using KnownIssueOfTransientFaults = TransientFaultTest;
-
-TEST_F(KnownIssueOfTransientFaults, BlockReturnsAfterALongFaultInItsMapPage) {
+TEST_F(TransientFaultTest, BlockReturnsAfterALongFaultInItsMapPage) {
   write_isolated_block();
   misread(find_first_map_page(), UINT32_MAX);
-  read(0, 1, ReadMode::kMetadata);
-  ASSERT_LT(disk->faults.misread_count, UINT32_MAX);
+  ASSERT_EQ(read(0, 1, ReadMode::kMetadata).runs.at(0).flags, kRunSuspect);
   misread(0, 0);
-  evacuate_zones();  // A restart before the next checkpoint would read the page again.
+  ASSERT_TRUE(simulation.run_task(store->restore_lost_pages(kSegment.group_id)).is_ok());
+  evacuate_zones();
   restart();
-  const bool is_intact = has_block(0, 10);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_intact), "is_intact");
+  EXPECT_TRUE(has_block(0, 10));
+}
+
+TEST_F(TransientFaultTest, BlocksOfALostPageSurviveSpaceReclaim) {
+  constexpr uint32_t kBlockCount = 100;
+  for (uint32_t block = 0; block < kBlockCount; ++block) {
+    write({block, 1, 10});
+    write({block * 2, 2, 10}, kOtherSegment);
+  }
+  simulation.run_for(5s);
+  restart();
+  read(0, 1, ReadMode::kMetadata);
+  misread(disk->statistics.last_read_offset_bytes, UINT32_MAX);
+  restart();
+  write({50, 1, 11});
+  Random random(1);
+  uint64_t version = 11;
+  const auto overwrite_other_blocks = [&] {
+    for (int count = 0; count < 3000; ++count)
+      write({static_cast<uint32_t>(random.draw_below(2500)), 2, ++version}, kOtherSegment);
+    restart();
+  };
+  overwrite_other_blocks();
+  ASSERT_TRUE(simulation.run_task(store->restore_lost_pages(kSegment.group_id)).is_ok());
+  overwrite_other_blocks();
+  ASSERT_EQ(read(0).runs.at(0).flags, kRunSuspect);
+
+  misread(0, 0);
+  ASSERT_TRUE(simulation.run_task(store->restore_lost_pages(kSegment.group_id)).is_ok());
+  EXPECT_EQ(write({1, 1, 9}), WriteOutcome::kSuperseded);
+  overwrite_other_blocks();
+  for (uint32_t block = 0; block < kBlockCount; ++block)
+    EXPECT_TRUE(has_block(block, block == 50 ? 11 : 10)) << block;
 }
 
 TEST_F(TransientFaultTest, LastCommitReturnsAfterAFaultThatOutlastsAStart) {

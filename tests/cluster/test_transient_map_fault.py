@@ -1,0 +1,35 @@
+"""A map page of the last copy is corrupt for a while."""
+
+from drive_support import flip_bit, get_map_page_offset, read_block
+from harness.known_issue import expect_defect, known_issue
+from maintenance_support import wait_for_problem
+from recovery_support import check_volume, make_block, open_volume
+from test_map_repair import VOLUME_BYTES, find_damage, start_with_stored_maps
+
+
+def test_salvage_keeps_the_blocks_of_a_page_whose_fault_has_ended(start_cluster):
+    cluster, (stopped_id, damaged_id) = start_with_stored_maps(start_cluster, targets=5)
+    cluster.run("target", "stop", stopped_id)
+    path = cluster.get_drive_path(damaged_id)
+    flip_bit(path, offset_bytes := get_map_page_offset(path) + 24)
+    find_damage(cluster)
+    wait_for_problem(cluster, wait_cause="no_current_copy")
+    flip_bit(path, offset_bytes)
+    cluster.run("volume", "salvage", "data", assume_lost=stopped_id)
+    check_volume(cluster, "data", VOLUME_BYTES)
+
+
+@known_issue("blocks are marked as lost at once if their map page is unreadable on every drive")
+def test_only_copy_keeps_the_blocks_of_a_page_whose_fault_has_ended(start_cluster):
+    cluster, target_ids = start_with_stored_maps(start_cluster, targets=2)
+    offsets = {path: get_map_page_offset(path) + 24 for path in map(cluster.get_drive_path, target_ids)}
+    for path, offset_bytes in offsets.items():
+        flip_bit(path, offset_bytes)
+    find_damage(cluster)
+    wait_for_problem(cluster, cause="lost_blocks")
+    for path, offset_bytes in offsets.items():
+        flip_bit(path, offset_bytes)
+    with open_volume(cluster, "data") as handle:
+        block = read_block(handle, 0)
+    with expect_defect():
+        assert block == make_block("data", 0)
