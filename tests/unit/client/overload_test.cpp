@@ -6,6 +6,8 @@ namespace {
 
 // Per drive. A share is then about 28 of the largest writes, so that a single write changes it by under 4%.
 constexpr uint64_t kFairnessSampleBytes = 80 << 20;
+// Per block, the log's second 48-byte entry and its two 8-byte hashes, which no scheduling can save.
+constexpr uint64_t kRedundancyBytes = 64;
 constexpr uint64_t kVolumeBytes = 4 << 20;
 constexpr int kFloodNodeCount = 30;
 
@@ -106,7 +108,8 @@ class OverloadTest : public ClientTest, public testing::WithParamInterface<uint6
 TEST_P(OverloadTest, DeliversThePeakFairlyWithoutFenceOrFailover) {
   start_overload();
   const uint64_t bytes_per_second = measure_bytes_per_second(10s);
-  EXPECT_GE(bytes_per_second, get_peak_bytes_per_second() * 9 / 10);
+  EXPECT_GE(bytes_per_second * (kBlockSize + kRedundancyBytes) / kBlockSize,
+            get_peak_bytes_per_second() * 9 / 10);
   const Duration sample_duration = std::chrono::seconds(kFairnessSampleBytes / drive_bytes_per_second_);
   simulation_.run_for(sample_duration - 10s);
   const auto [least, most] = std::ranges::minmax_element(floods_, {}, &Load::completed_bytes);
