@@ -70,8 +70,8 @@ throughput still over 10 s. With 12 seeds at both speeds, throughput (92 to 96%)
 ## Drive format 2
 
 The delivered share fell from 94% to 90% at 2 MiB/s, and from 92% to 88.9% at 8 MiB/s, which failed the bound of 90%. The drives were 97.5% busy, and
-a window of 150 or 200 ms gave 87 to 90% on six seeds. The test now counts the 64 bytes per block that the format adds to the log as delivered. That lowers its bound on the
-clients' bytes to 88.6%. The watermark and the second checkpoint still count as a loss.
+a window of 150 or 200 ms gave 87 to 90% on six seeds. The test now counts the 60 bytes per block that the format adds to the log as delivered. That lowers its bound on the
+clients' bytes to 88.7%. The watermark and the second checkpoint still count as a loss.
 
 ## Known weakness
 

@@ -6,8 +6,8 @@ namespace {
 
 // Per drive. A share is then about 28 of the largest writes, so that a single write changes it by under 4%.
 constexpr uint64_t kFairnessSampleBytes = 80 << 20;
-// Per block, the log's second 48-byte entry and its two 8-byte hashes, which no scheduling can save.
-constexpr uint64_t kRedundancyBytes = 64;
+// Per block: the second 48-byte log entry, and 6 bytes of hash entry in each copy. No scheduling saves them.
+constexpr uint64_t kRedundancyBytes = 60;
 constexpr uint64_t kVolumeBytes = 4 << 20;
 constexpr int kFloodNodeCount = 30;
 
