@@ -61,9 +61,18 @@ uint64_t SpaceBudget::get_metadata_bound(uint64_t added_entry_count) const {
   return page_count + checkpoint_copy_count * (checkpoint_bytes / kCheckpointPayloadSize + 1) + 1;
 }
 
+// The digests and second copies of the leaves come out of the log reserve, of which they take at most 2/5. A
+// drive that an earlier release has filled with map pages would otherwise lose its repair reserve.
+uint64_t SpaceBudget::count_charged_metadata_slots() const {
+  const uint64_t uncharged_bytes = (map_.get_extent_count_bound() - map_.get_inline_leaf_count()) /
+                                   kMinEntriesPerPage *
+                                   (checkpoint_copy_count * sizeof(Leaf) - sizeof(StoredLeaf));
+  return 2 * (get_metadata_bound(0) - uncharged_bytes / kCheckpointPayloadSize);
+}
+
 uint64_t SpaceBudget::get_used_block_count() const {
   return map_.get_block_count_bound() + zones_.get_unaligned_blocks().size() +
-         std::max(2 * get_metadata_bound(0), metadata_allowance_) - metadata_allowance_;
+         std::max(count_charged_metadata_slots(), metadata_allowance_) - metadata_allowance_;
 }
 
 bool SpaceBudget::has_capacity(uint64_t added_block_count, WriteClass write_class) const {
@@ -74,7 +83,7 @@ bool SpaceBudget::has_capacity(uint64_t added_block_count, WriteClass write_clas
 }
 
 bool SpaceBudget::has_discard_capacity(uint64_t block_count, WriteClass write_class) const {
-  if (2 * get_metadata_bound(0) <= metadata_allowance_) return true;
+  if (count_charged_metadata_slots() <= metadata_allowance_) return true;
   // A large range is often part of a discard that frees space in other segments, so small ones leave it a
   // share. Copies and repairs must fit where the original did.
   uint64_t reserve_count = repair_block_count_;

@@ -75,6 +75,8 @@ class SpaceBudget {
 
  private:
   uint64_t get_metadata_bound(uint64_t added_entry_count) const;
+  // The slots that metadata takes of the capacity and of its allowance.
+  uint64_t count_charged_metadata_slots() const;
   uint32_t count_kept_zones(const SpaceRequest& request) const;
   int64_t get_spare_slot_count(const SpaceRequest& request) const;
 

@@ -4,12 +4,15 @@
 namespace twinblock {
 namespace {
 
-class LogBoundaryTest : public testing::Test, public StoreHarness {
+// The parameter is the format version.
+class LogBoundaryTest : public testing::TestWithParam<uint32_t>, public StoreHarness {
  public:
-  LogBoundaryTest() : StoreHarness(16 << 20) { use_format_version_1(); }
+  LogBoundaryTest() : StoreHarness(16 << 20) {
+    if (GetParam() == store::kFormatVersion) use_format_version_1();
+  }
 
-  // Returns the offset of a record that fills its zone and has many successors. Stops the store.
-  uint64_t write_zone_filling_record() {
+  // Returns the header offsets of a record that fills its zone and has many successors. Stops the store.
+  std::vector<uint64_t> write_zone_filling_record() {
     write({0, 60, 1});
     for (uint64_t version = 2; version < 40; ++version) write({0, 1, version});
     stop();
@@ -17,17 +20,20 @@ class LogBoundaryTest : public testing::Test, public StoreHarness {
     store::RecordHeader header;
     disk->read_bytes(offset_bytes, std::as_writable_bytes(std::span(&header, 1)));
     EXPECT_EQ(header.data_block_count + 1U, read_superblock().geometry.get_slots_per_zone());
-    return offset_bytes;
+    if (header.has_copy == 0) return {offset_bytes};
+    return {offset_bytes, offset_bytes + store::get_copy_offset(read_superblock().geometry, header)};
   }
 };
 
-TEST_F(LogBoundaryTest, DamagedRecordThatFillsItsZoneIsNotTakenForTheEnd) {
-  disk->flip_bit(write_zone_filling_record() + sizeof(store::RecordHeader));
+TEST_P(LogBoundaryTest, DamagedRecordThatFillsItsZoneIsNotTakenForTheEnd) {
+  for (const uint64_t offset_bytes : write_zone_filling_record())
+    disk->flip_bit(offset_bytes + sizeof(store::RecordHeader));
   EXPECT_EQ(open().get_code(), ErrorCode::kDataLoss);
 }
 
-TEST_F(LogBoundaryTest, RecordsBeyondAZeroedHeaderNeverReturn) {
-  disk->write_bytes(write_zone_filling_record(), std::array<std::byte, kSectorSize>{});
+TEST_P(LogBoundaryTest, RecordsBeyondAZeroedHeaderNeverReturn) {
+  for (const uint64_t offset_bytes : write_zone_filling_record())
+    disk->write_bytes(offset_bytes, std::array<std::byte, kSectorSize>{});
   ASSERT_TRUE(open().is_ok());
   for (uint64_t version = 100; version < 200; ++version) {
     write({0, 1, version});
@@ -35,6 +41,9 @@ TEST_F(LogBoundaryTest, RecordsBeyondAZeroedHeaderNeverReturn) {
     ASSERT_TRUE(has_block(0, version));
   }
 }
+
+INSTANTIATE_TEST_SUITE_P(Formats, LogBoundaryTest,
+                         testing::Values(store::kFormatVersion, store::kRedundantFormatVersion));
 
 TEST(LogBoundary, SettleInAFullZoneIsDurable) {
   StoreHarness harness(16 << 20, {}, kBlockSize);

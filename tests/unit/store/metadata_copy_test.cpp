@@ -162,6 +162,25 @@ TEST(KnownIssue, UpgradeOfAnEmptyDriveCopiesItsFirstRecord) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_open), "is_open");
 }
 
+TEST(FormatUpgrade, LeavesTheRepairReserveOfADriveThatIsFullOfDiscards) {
+  StoreHarness harness(32 << 20);
+  harness.use_format_version_1();
+  harness.write_and_checkpoint();
+  for (uint32_t index = 0;; ++index) {
+    WriteRequest request;
+    for (uint32_t count = 0; count < 256; ++count)
+      request.add(index % 1024 * 512 + 2 * count, 1, 1, kRunZero);
+    if (!harness.try_write(request, {GroupId{2}, index / 1024}).is_ok()) break;
+  }
+  harness.should_upgrade_format = true;
+  harness.restart();
+  harness.simulation.run_for(5s);
+  EXPECT_TRUE(harness.try_write({1024, 16, 2}, kSegment, WriteClass::kRepair).is_ok());
+  Random random(1);
+  for (uint64_t version = 11; version < 2000; ++version)
+    ASSERT_TRUE(harness.try_write({static_cast<uint32_t>(random.draw_below(1024)), 1, version}).is_ok());
+}
+
 TEST(FormatUpgrade, KeepsTheSizeLimitOfRecords) {
   StoreHarness harness(16 << 20, {}, kBlockSize);
   for (size_t size_bytes = 24 << 10; size_bytes <= 32 << 10; size_bytes += 256) {
