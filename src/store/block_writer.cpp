@@ -112,7 +112,8 @@ class BlockWriter::PlannedWrite {
         uint32_t visited_count = 0;
         scanned = scanner.scan(scanned, run.get_end_block(), [&](const MapEntry& stored) {
           if (++visited_count > kMaxRunCount) return false;
-          has_retained_block_ |= stored.has_data() && state_.zones.is_in_retained_zone(stored.get_sector());
+          has_retained_block_ |= state_.map.get_damage_marks().is_marked(segment_id_, stored.to_run()) ||
+                                 (stored.has_data() && state_.zones.is_in_retained_zone(stored.get_sector()));
           add_piece(slice_run(run, block, stored.get_first_block()), data_offset, kNeverWritten);
           block = stored.get_end_block();
           add_piece(slice_run(run, stored.get_first_block(), block), data_offset, stored.to_run());
@@ -150,7 +151,8 @@ class BlockWriter::PlannedWrite {
     const auto has_data = [](const Piece& piece) { return piece.run.has_data(); };
     SpaceRequest request =
         make_space_request(batch.size(), std::ranges::count_if(batch, has_data), write_class_);
-    // Restoring a retained block frees its zone, so it may use the space that is reserved for discards.
+    // Restoring a retained block frees its slots or its zone, so it may use the space that is reserved for
+    // discards.
     if (has_retained_block_ && request.data_block_count == 1) request.space_class = SpaceClass::kWithoutData;
     bool has_awaited_checkpoint = false;
     bool has_awaited_commit = false;

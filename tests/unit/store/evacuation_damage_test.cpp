@@ -87,9 +87,6 @@ TEST_F(ExhaustedZonesTest, UnreadableBlocksCanBeRestored) {
 
   const std::vector<BlockRange> blocks = store->list_damaged_blocks({}, block_count);
   ASSERT_FALSE(blocks.empty());
-  // The first pass restores the blocks of the retained zones, which makes space for the others.
-  for (const BlockRange& block : blocks)
-    std::ignore = try_write({block.first_block, 1, 10}, kSegment, WriteClass::kRepair);
   for (const BlockRange& block : blocks) {
     ASSERT_TRUE(try_write({block.first_block, 1, 10}, kSegment, WriteClass::kRepair).is_ok());
     EXPECT_TRUE(has_block(block.first_block, 10));
