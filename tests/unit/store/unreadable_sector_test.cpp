@@ -3,13 +3,11 @@
 namespace twinblock {
 namespace {
 
-constexpr uint32_t kRecordSize = kSectorSize + kBlockSize;
-
-// The log has two records of one block each. metadata_copy_test.cpp covers the later format.
-class UnreadableSectorTest : public testing::Test, public StoreHarness {
+// The log has two records of one block each. The parameter is the format version.
+class UnreadableSectorTest : public testing::TestWithParam<uint32_t>, public StoreHarness {
  public:
   UnreadableSectorTest() : StoreHarness(16 << 20) {
-    use_format_version_1();
+    if (GetParam() == store::kFormatVersion) use_format_version_1();
     write({0, 1, 1});
     write({1, 1, 2});
     stop();
@@ -21,11 +19,20 @@ class UnreadableSectorTest : public testing::Test, public StoreHarness {
       disk->make_unreadable(start_offset + offset);
   }
   uint64_t count_unknown_tails() const { return store->get_statistics().discarded_record_count; }
+
+  const uint64_t record_size = kBlockSize + (GetParam() == store::kFormatVersion ? 1 : 2) * kSectorSize;
 };
 
-TEST_F(UnreadableSectorTest, UnusedSectorOrOneSuperblockHasNoEffect) {
+// metadata_copy_test.cpp has these cases for the format with two copies.
+using UnreadableSingleCopyTest = UnreadableSectorTest;
+
+INSTANTIATE_TEST_SUITE_P(Formats, UnreadableSectorTest,
+                         testing::Values(store::kFormatVersion, store::kRedundantFormatVersion));
+INSTANTIATE_TEST_SUITE_P(Formats, UnreadableSingleCopyTest, testing::Values(store::kFormatVersion));
+
+TEST_P(UnreadableSectorTest, UnusedSectorOrOneSuperblockHasNoEffect) {
   for (const uint64_t offset_bytes :
-       std::vector<uint64_t>{0, kBlockSize, 3 * kBlockSize, get_log_offset() + 3 * kRecordSize}) {
+       std::vector<uint64_t>{0, kBlockSize, 3 * kBlockSize, get_log_offset() + 3 * record_size}) {
     disk->make_unreadable(offset_bytes);
     ASSERT_TRUE(open().is_ok()) << offset_bytes;
     EXPECT_TRUE(has_block(0, 1) && has_block(1, 2));
@@ -33,16 +40,16 @@ TEST_F(UnreadableSectorTest, UnusedSectorOrOneSuperblockHasNoEffect) {
   }
 }
 
-TEST_F(UnreadableSectorTest, LargeUnusedAreaInTheLogHasNoEffect) {
-  make_large_area_unreadable(get_log_offset() + 3 * kRecordSize);
+TEST_P(UnreadableSectorTest, LargeUnusedAreaInTheLogHasNoEffect) {
+  make_large_area_unreadable(get_log_offset() + 3 * record_size);
   ASSERT_TRUE(open().is_ok());
   EXPECT_TRUE(has_block(0, 1) && has_block(1, 2));
   EXPECT_EQ(count_unknown_tails(), 0U);
 }
 
-TEST_F(UnreadableSectorTest, LargeAreaOverTheLastRecordsIsNotOverwritten) {
+TEST_P(UnreadableSectorTest, LargeAreaOverTheLastRecordsIsNotOverwritten) {
   const auto original = disk;
-  for (const uint64_t offset : std::vector<uint64_t>{0, kRecordSize}) {
+  for (const uint64_t offset : std::vector<uint64_t>{0, record_size}) {
     stop();
     disk = original->clone();
     make_large_area_unreadable(get_log_offset() + offset);
@@ -51,7 +58,7 @@ TEST_F(UnreadableSectorTest, LargeAreaOverTheLastRecordsIsNotOverwritten) {
   }
 }
 
-TEST_F(UnreadableSectorTest, DataSectorAffectsOnlyItsBlock) {
+TEST_P(UnreadableSectorTest, DataSectorAffectsOnlyItsBlock) {
   disk->make_unreadable(get_log_offset() + 2 * kSectorSize);
   ASSERT_TRUE(open().is_ok());
   EXPECT_EQ(read(0).runs.at(0).flags, kRunDamaged);
@@ -59,7 +66,7 @@ TEST_F(UnreadableSectorTest, DataSectorAffectsOnlyItsBlock) {
 }
 
 // The checkpoint has no second copy and describes every block, so the store cannot open without it.
-TEST_F(UnreadableSectorTest, EverySectorOfACheckpointedStoreAffectsOnlyItsContent) {
+TEST_P(UnreadableSingleCopyTest, EverySectorOfACheckpointedStoreAffectsOnlyItsContent) {
   ASSERT_TRUE(open().is_ok());
   const SegmentId other_segment{kSegment.group_id, 1000};
   write({0, 1, 3}, other_segment);
@@ -89,7 +96,7 @@ TEST_F(UnreadableSectorTest, EverySectorOfACheckpointedStoreAffectsOnlyItsConten
   for (const uint32_t count : affecting_sector_counts) EXPECT_EQ(count, 2 * kBlockSize / kSectorSize);
 }
 
-TEST_F(UnreadableSectorTest, LargeUnreadableAreaAffectsOnlyItsBlocks) {
+TEST_P(UnreadableSectorTest, LargeUnreadableAreaAffectsOnlyItsBlocks) {
   ASSERT_TRUE(open().is_ok());
   write({100, 32, 3});
   for (uint32_t block = 100; block < 132; ++block)
@@ -98,7 +105,7 @@ TEST_F(UnreadableSectorTest, LargeUnreadableAreaAffectsOnlyItsBlocks) {
   EXPECT_TRUE(has_block(0, 1));
 }
 
-TEST_F(UnreadableSectorTest, SlowRetriesDoNotCountAsOneHungIo) {
+TEST_P(UnreadableSectorTest, SlowRetriesDoNotCountAsOneHungIo) {
   ASSERT_TRUE(open().is_ok());
   write({100, 16, 3});
   for (uint32_t block = 100; block < 116; ++block)
@@ -118,17 +125,17 @@ TEST_F(UnreadableSectorTest, SlowRetriesDoNotCountAsOneHungIo) {
   }
 }
 
-TEST_F(UnreadableSectorTest, RepeatedTransientErrorsDamageNoBlock) {
+TEST_P(UnreadableSectorTest, RepeatedTransientErrorsDamageNoBlock) {
   ASSERT_TRUE(open().is_ok());
   disk->faults.failing_read_count = 3;
   EXPECT_TRUE(has_block(0, 1));
 }
 
-TEST_F(UnreadableSectorTest, EvacuationKeepsTheBlockBeforeAnUnreadableOne) {
+TEST_P(UnreadableSectorTest, EvacuationKeepsTheBlockBeforeAnUnreadableOne) {
   ASSERT_TRUE(open().is_ok());
   write({2, 1, 3});
   write({3, 1, 4});
-  disk->make_unreadable(get_log_offset() + 2 * kRecordSize + kSectorSize);
+  disk->make_unreadable(get_log_offset() + 2 * record_size + kSectorSize);
   for (uint64_t version = 5; version < 10; ++version) write({100, 64, version});
   // Only a full drive evacuates every zone with garbage.
   for (uint32_t block = 200; try_write({block, 16, 10}).is_ok();) block += 16;
@@ -137,29 +144,29 @@ TEST_F(UnreadableSectorTest, EvacuationKeepsTheBlockBeforeAnUnreadableOne) {
   EXPECT_EQ(read(2).runs.at(0).flags, kRunDamaged);
 }
 
-TEST_F(UnreadableSectorTest, DataSectorOfTheLastCommitMakesItsBlockTorn) {
-  disk->make_unreadable(get_log_offset() + kRecordSize + 2 * kSectorSize);
+TEST_P(UnreadableSectorTest, DataSectorOfTheLastCommitMakesItsBlockTorn) {
+  disk->make_unreadable(get_log_offset() + record_size + 2 * kSectorSize);
   ASSERT_TRUE(open().is_ok());
   EXPECT_TRUE(read(1).runs.at(0).has_flag(kRunTorn));
   EXPECT_EQ(count_unknown_tails(), 0U);
 }
 
-TEST_F(UnreadableSectorTest, LastHeaderIsNotTakenForTheEndOfTheLog) {
-  disk->make_unreadable(get_log_offset() + kRecordSize);
+TEST_P(UnreadableSingleCopyTest, LastHeaderIsNotTakenForTheEndOfTheLog) {
+  disk->make_unreadable(get_log_offset() + record_size);
   ASSERT_TRUE(open().is_ok());
   restart();
   EXPECT_TRUE(has_block(0, 1));
   EXPECT_EQ(count_unknown_tails(), 1U);
 }
 
-TEST_F(UnreadableSectorTest, EarlierHeaderIsNotTakenForTheEndOfTheLog) {
+TEST_P(UnreadableSingleCopyTest, EarlierHeaderIsNotTakenForTheEndOfTheLog) {
   disk->make_unreadable(get_log_offset());
   EXPECT_EQ(open().get_code(), ErrorCode::kDataLoss);
   disk->write_bytes(get_log_offset(), std::array<std::byte, kSectorSize>{});
   EXPECT_EQ(open().get_code(), ErrorCode::kDataLoss);
 }
 
-TEST_F(UnreadableSectorTest, DriveWithUnreadableSuperblocksIsNotBlank) {
+TEST_P(UnreadableSectorTest, DriveWithUnreadableSuperblocksIsNotBlank) {
   disk->erase_content();
   disk->make_unreadable(0);
   disk->make_unreadable(kBlockSize);
