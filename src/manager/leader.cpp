@@ -79,7 +79,7 @@ class Leader final : public TermHandler {
       quorum_.request_votes();
       const FeatureLevel feature_level = state_.get_feature_level();
       std::vector<Mutation> mutations = take_mutations(state_);
-      MessageBatch batch = outbox_.take_batch();
+      MessageBatch batch = outbox_.take_batch(context_.sessions);
       admit_waiting_requests();
       if (!mutations.empty() || batch.needs_leadership_check) {
         const TimePoint start_time = context_.environment.get_time();
@@ -182,7 +182,7 @@ class Leader final : public TermHandler {
       detector_.check_timeouts();
       groups_.wake_due_groups();
       volumes_.retry_failed_repairs();
-      if (outbox_.has_delayed_deltas() || !state_.woken_groups.empty()) state_.request_round();
+      if (outbox_.has_delayed_messages() || !state_.woken_groups.empty()) state_.request_round();
       if (tick % 10 == 0) detector_.check_drives();
       if (tick % 10 == 5) status_.run_tick();
       if (!state_.quorum.is_metadata_verified) {

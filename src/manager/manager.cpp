@@ -201,6 +201,9 @@ class ManagerServer final : public Manager, private SessionTable {
     remove_session(*entry->second, false);
   }
 
+  size_t get_queued_bytes(SessionId id) const override {
+    return sessions_.at(id)->channel.get_queued_bytes();
+  }
   uint32_t get_protocol_version(SessionId id) const override { return sessions_.at(id)->protocol_version; }
 
   std::string find_credential_user(uint64_t certificate_serial) const override {

@@ -5,6 +5,7 @@
 #include <array>
 
 #include "base/simulation_hooks.h"
+#include "manager/term_handler.h"
 #include "protocol/byte_patch.h"
 
 namespace twinblock::manager {
@@ -279,30 +280,38 @@ pb::ControlMessage& Outbox::add_update_to_batch(Shard& shard, pb::TargetUpdate& 
   return message;
 }
 
-MessageBatch Outbox::take_batch() {
-  sent_batch_time_ = std::exchange(last_batch_time_, state_.get_time());
+bool Outbox::take_update(Shard& shard, size_t queued_bytes) {
+  if (shard.encoded_volumes.size() <= kMaxVolumeBytesPerUpdate) {
+    add_body_fields(add_update_to_batch(shard, shard.update), pb::ControlMessage::kTargetUpdateFieldNumber,
+                    std::exchange(shard.encoded_volumes, {}));
+    return true;
+  }
+  // E1. The states precede the rest of the update, which the drives cannot confirm until then.
+  for (Drive* drive : shard.drives) drive->last_confirmation_time = state_.get_time();
+  if (queued_bytes >= kMaxVolumeBytesPerUpdate) return false;
+  const size_t size_bytes = measure_first_update(shard.encoded_volumes);
+  pb::TargetUpdate update;
+  add_body_fields(add_update_to_batch(shard, update), pb::ControlMessage::kTargetUpdateFieldNumber,
+                  shard.encoded_volumes.substr(0, size_bytes));
+  shard.encoded_volumes.erase(0, size_bytes);
+  return false;
+}
+
+MessageBatch Outbox::take_batch(const SessionTable& sessions) {
+  sent_batch_time_ = last_batch_time_;
   std::erase_if(held_deletions_, [&](HeldDeletions& held) {
     const auto entry = state_.shards.find(held.shard_id);
     if (entry == state_.shards.end()) return true;
-    if (!state_.is_on_majority(held.revision)) return false;
+    if (!state_.is_on_majority(held.revision) || delayed_shards_.contains(held.shard_id)) return false;
     add_update_to_batch(entry->second, held.update);
     return true;
   });
-  for (const SessionId id : std::exchange(pending_shards_, {})) {
+  std::erase_if(pending_shards_, [&](SessionId id) {
     const auto entry = state_.shards.find(id);
-    if (entry == state_.shards.end()) continue;
-    Shard& shard = entry->second;
-    // E1. The states precede the rest of the update, so they can have messages of their own.
-    while (shard.encoded_volumes.size() > kMaxVolumeBytesPerUpdate) {
-      const size_t size_bytes = measure_first_update(shard.encoded_volumes);
-      pb::TargetUpdate update;
-      add_body_fields(add_update_to_batch(shard, update), pb::ControlMessage::kTargetUpdateFieldNumber,
-                      shard.encoded_volumes.substr(0, size_bytes));
-      shard.encoded_volumes.erase(0, size_bytes);
-    }
-    add_body_fields(add_update_to_batch(shard, shard.update), pb::ControlMessage::kTargetUpdateFieldNumber,
-                    std::exchange(shard.encoded_volumes, {}));
-  }
+    return entry == state_.shards.end() || take_update(entry->second, sessions.get_queued_bytes(id));
+  });
+  delayed_shards_ = pending_shards_;
+  if (delayed_shards_.empty()) last_batch_time_ = state_.get_time();
   for (const VolumeId id : std::exchange(volumes_with_changed_shares_, {})) {
     if (const Volume* volume = state_.find_volume(to_integer(id))) send_limit_shares(*volume);
   }

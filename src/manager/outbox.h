@@ -11,6 +11,8 @@
 
 namespace twinblock::manager {
 
+class SessionTable;
+
 using ReplyCallback = std::function<void(pb::ControlMessage)>;
 
 struct MessageBatch {
@@ -45,7 +47,9 @@ class Outbox {
   void notify_attachment_count(Volume& volume);
   // Call after a change to the session or the activity of one of its attachments.
   void update_limit_shares(const Volume& volume);
-  bool has_delayed_deltas() const { return !pending_nodes_.empty() || !deferred_nodes_.empty(); }
+  bool has_delayed_messages() const {
+    return !delayed_shards_.empty() || !pending_nodes_.empty() || !deferred_nodes_.empty();
+  }
 
   void send_reply(ReplyCallback callback, pb::ControlMessage reply);
   // Holds this round's messages until the store has confirmed the term, even if nothing has to be committed.
@@ -56,7 +60,7 @@ class Outbox {
   // Leaves all other messages unsent.
   auto take_replies() { return std::exchange(batch_.replies, {}); }
   // Call after take_mutations(), which sets the revision that the batch carries.
-  MessageBatch take_batch();
+  MessageBatch take_batch(const SessionTable& sessions);
   // Every update that was queued up to this time has been sent.
   TimePoint get_sent_batch_time() const { return sent_batch_time_; }
 
@@ -68,12 +72,15 @@ class Outbox {
   };
 
   pb::ControlMessage& add_update_to_batch(Shard& shard, pb::TargetUpdate& update);
+  // Returns false if a part of the update has to wait for space in the send queue.
+  bool take_update(Shard& shard, size_t queued_bytes);
   pb::ControlMessage take_delta(Node& node, std::map<VolumeId, NodeViewBuilder>& view_builders);
   void defer_delta(const Node& node);
   void send_limit_shares(const Volume& volume);
 
   ClusterState& state_;
   std::set<SessionId> pending_shards_;
+  std::set<SessionId> delayed_shards_;  // Those that the last batch has left pending.
   std::vector<HeldDeletions> held_deletions_;
   std::set<SessionId> pending_nodes_;
   std::set<SessionId> deferred_nodes_;

@@ -47,6 +47,7 @@ class ControlChannel final : private StreamHandler, private Runnable {
   void join_budget(ConnectionBudget& budget);
   void send(const pb::ControlMessage& message);
   const PeerIdentity& get_peer() const { return peer_; }
+  size_t get_queued_bytes() const { return stream_ ? stream_->get_queued_bytes() : 0; }
   uint64_t get_sent_bytes() const { return sent_bytes_; }
   uint64_t get_received_bytes() const { return received_bytes_; }
 

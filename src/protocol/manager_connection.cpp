@@ -46,6 +46,7 @@ class ManagerConnection::Link final : private ControlChannel::Handler {
     tasks_.spawn(maintain_connection());
   }
 
+  size_t get_queued_bytes() const { return channel_ ? channel_->get_queued_bytes() : 0; }
   void send(const pb::ControlMessage& message) {
     if (channel_) channel_->send(message);
   }
@@ -264,6 +265,10 @@ ManagerConnection::~ManagerConnection() = default;
 
 void ManagerConnection::send(const pb::ControlMessage& message) {
   if (leader_ != nullptr) leader_->send(message);
+}
+
+size_t ManagerConnection::get_queued_bytes() const {
+  return leader_ == nullptr ? 0 : leader_->get_queued_bytes();
 }
 
 void ManagerConnection::replace_silent_links() {

@@ -60,6 +60,8 @@ class ManagerConnection {
   void replace_silent_links();
   // Drops the message if there is no leader.
   void send(const pb::ControlMessage& message);
+  // Of the messages to the leader.
+  size_t get_queued_bytes() const;
   // Sends `request`, again to each new leader, until a reply or the deadline. An error reply becomes the
   // status.
   Task<Result<pb::ControlMessage>> call(pb::ControlMessage request, TimePoint deadline);

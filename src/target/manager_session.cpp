@@ -140,6 +140,7 @@ void ManagerSession::send_registration() {
     mark_if_unstored(version);
     *registration.add_volumes() = std::move(version);
   }
+  inventory_task_.cancel_all();  // This leader would take the last parts for the whole inventory.
   pending_result_.Clear();
   connection_->send(message);
   request_heartbeat();

@@ -77,7 +77,7 @@ class ManagerSession final : public ManagerReporter, private ManagerConnection::
   void delete_replica(const pb::ReplicaDeletion& deletion);
   void forget_group_if_retired(GroupId group_id);
   void report_silence(AttachmentId attachment_id);
-  void report_volume_inventory();
+  Task<> report_volume_inventory();
   TargetDrive* find_drive(const std::string& drive_uuid) const;
 
   ShardContext& shard_;
@@ -100,6 +100,7 @@ class ManagerSession final : public ManagerReporter, private ManagerConnection::
   std::unique_ptr<ManagerConnection> connection_;
   DeletionRecords deletion_records_{shard_.environment, drives_};
   TaskScope tasks_;
+  TaskScope inventory_task_{shard_.environment};
 };
 
 }  // namespace twinblock

@@ -53,7 +53,8 @@ void ManagerSession::apply_update(const pb::TargetUpdate& update) {
   for (const uint64_t attachment_id : update.queried_attachment_ids())
     report_silence(AttachmentId{attachment_id});
   if (update.has_query_time_ns()) get_pending_result().set_answered_query_time_ns(update.query_time_ns());
-  if (update.is_volume_inventory_requested()) report_volume_inventory();
+  if (update.is_volume_inventory_requested() && inventory_task_.is_empty())
+    inventory_task_.spawn(report_volume_inventory());
   voter_.start_vote(update);
   confirm_drained_states();
 }
@@ -223,7 +224,7 @@ void ManagerSession::report_silence(AttachmentId attachment_id) {
   age.set_age_ms(std::clamp<int64_t>(silence / 1ms, 0, UINT32_MAX));
 }
 
-void ManagerSession::report_volume_inventory() {
+Task<> ManagerSession::report_volume_inventory() {
   const auto is_member = [this](GroupId group_id) {
     const Replica* replica = shard_.find_replica(group_id);
     return replica != nullptr && replica->is_member();
@@ -250,6 +251,7 @@ void ManagerSession::report_volume_inventory() {
     if (size_bytes < kMaxControlMessageBytes / 2) continue;
     send_pending_result();
     size_bytes = 0;
+    while (connection_->get_queued_bytes() > 0) co_await sleep_for(shard_.environment, 10ms);
   }
   pb::TargetUpdateResult& result = get_pending_result();
   result.set_has_volume_inventory(true);
