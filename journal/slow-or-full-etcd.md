@@ -12,10 +12,10 @@ request after about 5 s, although it may still apply it. Its quota alarm stays r
 - While a member answers and reports no error, the time without progress counts as write latency. That does not apply while heartbeats
   succeed, so a [leader whose commits fail](leader-with-failing-commits.md) still yields.
 - A commit that has timed out is confirmed by a local read of its sequence.
-- A standby measures the latency with writes of its own, so a dead leader's last value does not delay the takeover.
+- A standby measures the latency with writes of its own, so a dead leader's last value delays the takeover by at most 15 s.
 - On the alarm, each manager compacts etcd, defragments its members one at a time, and disarms it.
 
-**Tests.** The last three of `tests/cluster/test_etcd_failures.py`.
+**Tests.** `test_leader_stays_*` and `test_target_fails_over_after_the_history_has_filled_etcd`.
 
 **Cost.** If etcd hangs in its drives, the leader steps down after 95 s instead of 5 s.
 

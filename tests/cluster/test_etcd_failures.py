@@ -10,7 +10,7 @@ import tomllib
 import pytest
 
 from drive_support import read_block
-from etcd_support import exceed_etcd_quota
+from etcd_support import exceed_etcd_quota, run_etcdctl
 from frontend_support import connect_nbd
 from harness.history import History
 from harness.machine import get_stall_limit_seconds, wait_until
@@ -116,6 +116,19 @@ def test_leader_stays_and_reports_the_latency_with_10_s_per_etcd_sync(start_clus
     pattern = r" ended: |a write takes up to ([5-9]|\d\d)\d{3} ms"
     wait_until(lambda: re.search(pattern, cluster.read_log(leader_id)), "a write latency above 5 s")
     assert " ended: " not in cluster.read_log(leader_id)
+
+
+def test_standby_waits_for_the_published_lease_although_etcd_is_fast(start_cluster):
+    cluster = start_cluster(managers=3, targets=2)
+    leader_id, term_count = cluster.get_leader(), count_terms(cluster)
+    standby_ids = set(cluster.list_process_ids("manager")) - {leader_id}
+    cluster.pause(*standby_ids)
+    cluster.kill(leader_id)
+    run_etcdctl(cluster, "put", "/twinblock/heartbeat", "3000").check_returncode()
+    start_time = time.monotonic()
+    cluster.resume(*standby_ids)
+    wait_until(lambda: count_terms(cluster) > term_count, "the takeover")
+    assert time.monotonic() - start_time >= 4
 
 
 def test_target_fails_over_after_the_history_has_filled_etcd(start_cluster, monkeypatch):

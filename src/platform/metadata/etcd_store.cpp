@@ -46,6 +46,8 @@ constexpr Duration kLateLeaderCallbackInterval = 5s;
 constexpr Duration kTakeoverDelay = 1s;
 // Keys without an owner may belong to another cluster, of release 1.0.0. Its own standbys go first.
 constexpr Duration kUnownedTakeoverDelay = 1500ms;
+// A standby waits for this much of the heartbeat's extension, even if etcd has become fast again.
+constexpr Duration kMaxLeaseExtension = 15s;
 // For kYieldDuration after a failed term, a manager waits this much longer than the others.
 constexpr Duration kYieldDelay = 1s;
 constexpr Duration kYieldDuration = 60s;
@@ -168,8 +170,8 @@ class Election {
     const bool is_owner = owner_id == cluster_id_;
     const bool is_vacant = revision == 0 || (is_owner && leader_value == held_leader_value_);
     if (!is_vacant && poll_time - heartbeat_time_ >= kTakeoverDelay) measure_slow_writes();
-    const Duration extension =
-        client_.get_timeout_extension() + (poll_time < yield_end_time_ ? kYieldDelay : Duration::zero());
+    const Duration extension = std::max(client_.get_timeout_extension(), lease_extension_) +
+                               (poll_time < yield_end_time_ ? kYieldDelay : Duration::zero());
     if (!is_vacant &&
         poll_time - heartbeat_time_ < extension + (is_owner ? kTakeoverDelay : kUnownedTakeoverDelay))
       return false;
@@ -207,6 +209,7 @@ class Election {
     // Release 1.0.0 writes an empty value.
     const std::chrono::milliseconds extension(
         std::min<uint64_t>(std::strtoull(value.c_str(), nullptr, 10), UINT32_MAX));
+    lease_extension_ = std::min<Duration>(extension, kMaxLeaseExtension);
     const TimePoint request_time = std::exchange(unanswered_request_time_, {}).value_or(heartbeat_time_);
     client_.record_write_latency(
         std::max<Duration>(extension / kEtcdTimeoutExtensionFactor, heartbeat_time_ - request_time));
@@ -219,6 +222,7 @@ class Election {
   uint64_t minimum_term_;
   std::string held_leader_value_;  // Of this manager's previous term, which it may replace at once.
   TimePoint yield_end_time_;
+  Duration lease_extension_{};
   uint64_t heartbeat_revision_ = 0;
   TimePoint heartbeat_time_;                          // When that revision was first read.
   std::optional<TimePoint> unanswered_request_time_;  // Of the first one since then.
@@ -251,6 +255,9 @@ Status send_heartbeats(const std::string& prefix, const std::shared_ptr<Leadersh
         {"compare", json::array({make_etcd_value_comparison(prefix + "leader", leadership->leader_value)})},
         {"success", json::array({make_etcd_put(prefix + "heartbeat", std::to_string(extension / 1ms))})}};
     const TimePoint start_time = Clock::now();
+    const TimePoint lease_end_time = start_time + kTakeoverDelay + std::min(extension, kMaxLeaseExtension);
+    // A shorter lease applies even if the reply is lost.
+    leadership->lease_end_time = std::min(leadership->lease_end_time.load(), lease_end_time);
     const Result<json> reply = client.send_request("kv/txn", heartbeat, kHeartbeatTimeout + extension);
     if (!reply.is_ok()) {
       // A heartbeat that was applied after its timeout shows that etcd is slow, and not unreachable. Even a
@@ -274,7 +281,7 @@ Status send_heartbeats(const std::string& prefix, const std::shared_ptr<Leadersh
       return {ErrorCode::kNotLeader, "another manager has taken over"};
     success_time = Clock::now();
     leadership->set_election_error("");
-    leadership->lease_end_time = start_time + kTakeoverDelay + extension;
+    leadership->lease_end_time = lease_end_time;
     known_revision = get_etcd_integer(*reply, "/header/revision");
     client.record_write_latency(success_time - start_time);
     std::this_thread::sleep_until(start_time + kHeartbeatInterval);
