@@ -31,6 +31,7 @@ constexpr size_t kMaxOutstandingRequestsPerPeer = 1 << 16;
 // Time for a target to connect and prove the metadata stale.
 constexpr Duration kStalenessDetectionTime = 3s;
 constexpr Duration kRegistrationBatchTime = 2s;
+constexpr Duration kSlowCommitTime = 2s;
 // A node may start before the targets. Below kRequestTimeout, so that it learns the cause.
 constexpr Duration kVerificationTimeout = 20s;
 
@@ -82,9 +83,10 @@ class Leader final : public TermHandler {
       MessageBatch batch = outbox_.take_batch(context_.sessions);
       admit_waiting_requests();
       if (!mutations.empty() || batch.needs_leadership_check) {
-        const TimePoint start_time = context_.environment.get_time();
+        const TimePoint start_time = commit_start_time_.emplace(context_.environment.get_time());
         mutation_count_ += mutations.size();
         TWINBLOCK_CO_RETURN_IF_ERROR(co_await context_.store.commit(std::move(mutations)));
+        commit_start_time_.reset();
         state_.commands.confirm_commit();
         commit_latencies_.record(context_.environment.get_time() - start_time);
       }
@@ -174,12 +176,20 @@ class Leader final : public TermHandler {
     co_return Status(ErrorCode::kDataLoss, "the metadata is older than the drives");
   }
 
+  // The installs and activations of a round are sent only after its commit.
+  void extend_confirmation_timeouts() {
+    if (!commit_start_time_ || context_.environment.get_time() - *commit_start_time_ < kSlowCommitTime)
+      return;
+    for (auto& [uuid, drive] : state_.drives) drive.last_confirmation_time = state_.get_time();
+  }
+
   Task<> run_ticks() {
     for (uint64_t tick = 1;; ++tick) {
       co_await sleep_for(context_.environment, kTickInterval);
       detector_.check_pause();
       state_.clock.record_tick();
       detector_.check_timeouts();
+      extend_confirmation_timeouts();
       groups_.wake_due_groups();
       volumes_.retry_failed_repairs();
       if (outbox_.has_delayed_messages() || !state_.woken_groups.empty()) state_.request_round();
@@ -534,6 +544,7 @@ class Leader final : public TermHandler {
   int admitted_count_ = 0;
   size_t outstanding_request_count_ = 0;
   std::map<std::string, size_t> request_counts_;  // By principal.
+  std::optional<TimePoint> commit_start_time_;
   LatencyHistogram commit_latencies_;
   uint64_t mutation_count_ = 0;
   TaskScope tasks_{context_.environment};

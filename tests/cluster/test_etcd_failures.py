@@ -3,6 +3,7 @@
 import itertools
 import json
 import re
+import shutil
 import subprocess
 import time
 import tomllib
@@ -13,6 +14,7 @@ from drive_support import read_block
 from etcd_support import exceed_etcd_quota, run_etcdctl
 from frontend_support import connect_nbd
 from harness.history import History
+from harness.known_issue import expect_defect, known_issue
 from harness.machine import get_stall_limit_seconds, wait_until
 
 
@@ -99,7 +101,18 @@ def start_sync_delay(cluster, delay_ms):
     return tracers
 
 
-def test_leader_stays_and_fails_a_target_over_with_1500_ms_per_etcd_sync(start_cluster):
+@pytest.fixture
+def long_election_timeout(tmp_path, monkeypatch):
+    """With syncs longer than its election timeout, etcd can lose its own leader and commit nothing."""
+    wrapper_path = tmp_path / "etcd"
+    wrapper_path.write_text(f'#!/bin/sh\nexec {shutil.which("etcd")} "$@" --election-timeout=5000\n')
+    wrapper_path.chmod(0o755)
+    monkeypatch.setenv("PATH", str(tmp_path), prepend=":")
+
+
+def test_leader_stays_and_fails_a_target_over_with_1500_ms_per_etcd_sync(
+    long_election_timeout, start_cluster
+):
     cluster = start_cluster(managers=3, targets=3, groups_per_volume=1)
     handle = connect_nbd(cluster.serve(cluster.create_volume("data")).get_uri())
     expected_term_count, target_id = count_terms(cluster), cluster.get_replica_targets("data")[0]
@@ -109,13 +122,25 @@ def test_leader_stays_and_fails_a_target_over_with_1500_ms_per_etcd_sync(start_c
     assert count_terms(cluster) == expected_term_count
 
 
-def test_leader_stays_and_reports_the_latency_with_10_s_per_etcd_sync(start_cluster):
+def test_leader_stays_and_reports_the_latency_with_10_s_per_etcd_sync(long_election_timeout, start_cluster):
     cluster = start_cluster(managers=3, targets=2)
     leader_id = cluster.get_leader()
     start_sync_delay(cluster, 10_000)
     pattern = r" ended: |a write takes up to ([5-9]|\d\d)\d{3} ms"
     wait_until(lambda: re.search(pattern, cluster.read_log(leader_id)), "a write latency above 5 s")
     assert " ended: " not in cluster.read_log(leader_id)
+
+
+@known_issue("on an etcd that takes seconds per sync, a failover outlasts the IO timeout")
+def test_leader_stays_and_fails_a_target_over_with_10_s_per_etcd_sync(start_cluster):
+    cluster = start_cluster(managers=3, targets=3)
+    handle = connect_nbd(cluster.serve(cluster.create_volume("data")).get_uri())
+    leader_id, target_id = cluster.get_leader(), cluster.get_replica_targets("data")[0]
+    start_sync_delay(cluster, 10_000)
+    cluster.kill(target_id)
+    data = read_block(handle, 0)
+    with expect_defect():
+        assert data is not None and " ended: " not in cluster.read_log(leader_id)
 
 
 def test_standby_waits_for_the_published_lease_although_etcd_is_fast(start_cluster):
