@@ -17,6 +17,8 @@ using nlohmann::json;
 constexpr Duration kProbeTimeout = 100ms;
 constexpr Duration kFirstAttemptTimeout = 500ms;
 constexpr Duration kRetryInterval = 20ms;
+// However slow etcd has been, a member that is silent for this long may be down while the others work.
+constexpr Duration kMaxRequestTimeout = 10s;
 constexpr int kGrpcOutOfRange = 11;
 
 const json& find_field(const json& reply, const std::string& pointer) {
@@ -150,6 +152,7 @@ Status EtcdClient::retry_call(const std::stop_token& stop,
 }
 
 Result<json> EtcdClient::send_request(const std::string& method, const json& request, Duration timeout) {
+  timeout = std::min(timeout, kMaxRequestTimeout);
   const size_t index = *current_index_;
   const Status verification = verify_member(index, timeout);
   Result<json> reply = verification.is_ok() ? send_to_member(index, method, request, timeout) : verification;
@@ -175,6 +178,7 @@ Result<json> EtcdClient::send_with_retries(const std::string& method, const json
 
 Status EtcdClient::stream_replies(const std::string& method, const json& request, Duration timeout,
                                   const std::function<bool(const json&)>& handle_message) {
+  timeout = std::min(timeout, kMaxRequestTimeout);
   httplib::Request post;
   post.method = "POST";
   post.path = "/v3/" + method;
@@ -236,7 +240,8 @@ std::vector<StoreFault> EtcdClient::check_members() {
   bool is_over_quota = false;
   for (size_t index = 0; index < clients_.size(); ++index) {
     std::string error_message;
-    if (const Status status = identify_member(index, kFirstAttemptTimeout + get_timeout_extension());
+    if (const Status status = identify_member(
+            index, std::min(kFirstAttemptTimeout + get_timeout_extension(), kMaxRequestTimeout));
         !status.is_ok()) {
       error_message = status.get_message();
     } else if (const auto reply =
