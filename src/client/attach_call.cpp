@@ -11,8 +11,8 @@ namespace {
 
 constexpr Duration kRetryDelay = 1s;
 constexpr Duration kPreemptionLifetime = 5s;
-// Above the time after which a leader that cannot commit loses its term. The sum is below the default
-// timeout.
+// Above the time after which a leader that cannot reach etcd loses its term. A stalled commit can take
+// longer. The sum is below the default timeout.
 constexpr Duration kMaxCommitTime = 20s;
 // Half of the silence after which a manager takes an attachment that a replica has not seen for lost (F2).
 constexpr Duration kMaxContactDelay = 4s;

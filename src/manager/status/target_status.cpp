@@ -124,11 +124,12 @@ class TargetInspector {
     if (peer_names.empty()) return;
     ProblemScope scope = make_target_scope(target_);
     scope.targets.insert(peer_names.begin(), peer_names.end());
-    problems_.add_problem(pb::PROBLEM_CAUSE_TARGET_LINK_FAILED,
-                          fmt::format("target {} could not reach {} in the last 30 s; fences and repairs "
-                                      "wait in the groups that keep both",
-                                      status_.id(), format_names("target", peer_names)),
-                          kNetworkRemedy, std::move(scope));
+    problems_.add_problem(
+        pb::PROBLEM_CAUSE_TARGET_LINK_FAILED,
+        fmt::format("target {} could not reach {} in the last 30 s; in the groups that keep "
+                    "both, repairs wait, and a fence needs a node that reaches both",
+                    status_.id(), format_names("target", peer_names)),
+        kNetworkRemedy, std::move(scope));
   }
 
   // Has a value if all drives that have not failed are in a planned stop.
