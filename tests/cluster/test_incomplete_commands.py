@@ -15,7 +15,7 @@ def test_stop_fails_if_its_command_leaves_the_target_running(cluster):
 
 
 def test_interrupted_replacement_can_be_repeated(start_cluster):
-    cluster, target_ids = start_with_one_group(start_cluster, targets=3)
+    cluster, target_ids = start_with_one_group(start_cluster)  # The blocked copy can evict a target.
     old_path, new_path = (cluster.get_drive_path(target_ids[0], number) for number in (1, 2))
     command = ["drive", "replace", target_ids[0], old_path, new_path]
     for target_id in target_ids:

@@ -113,6 +113,16 @@ def test_stopped_replica_restores_the_page_that_both_mirrors_have_lost(start_clu
     check_volume(cluster, "data", VOLUME_BYTES)
 
 
+def write_until_checkpoint(handle, drive_path):
+    checkpoint_offset = get_checkpoint_offset(drive_path)
+
+    def write_and_check():
+        write_pattern(handle, "data", MIB, 3 * MIB)
+        return get_checkpoint_offset(drive_path) != checkpoint_offset
+
+    wait_until(write_and_check, "a checkpoint", interval_seconds=0)
+
+
 def test_stopped_replica_does_not_restore_a_page_that_has_changed(start_cluster):
     cluster, (stopped_id, *damaged_ids) = start_with_stored_maps(start_cluster, targets=3, copies=3)
     cluster.run("target", "stop", stopped_id)
@@ -120,10 +130,8 @@ def test_stopped_replica_does_not_restore_a_page_that_has_changed(start_cluster)
         handle.pwrite(make_block("new", 0), 0)
         for path in map(cluster.get_drive_path, damaged_ids):
             # The second checkpoint began after the write.
-            checkpoint_offsets = set()
-            while len(checkpoint_offsets) < 3:
-                checkpoint_offsets.add(get_checkpoint_offset(path))
-                write_pattern(handle, "data", MIB, 3 * MIB)
+            for _ in range(2):
+                write_until_checkpoint(handle, path)
     cluster.kill("manager-1", *damaged_ids)
     for target_id in damaged_ids:
         damage_map_page(cluster, target_id, 0)
