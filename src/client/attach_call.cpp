@@ -11,8 +11,7 @@ namespace {
 
 constexpr Duration kRetryDelay = 1s;
 constexpr Duration kPreemptionLifetime = 5s;
-// Above the time after which a leader that cannot reach etcd loses its term. A stalled commit can take
-// longer. The sum is below the default timeout.
+// The sum is below the default timeout. A store can stall for longer, so the error then names the doubt.
 constexpr Duration kMaxCommitTime = 20s;
 // Half of the silence after which a manager takes an attachment that a replica has not seen for lost (F2).
 constexpr Duration kMaxContactDelay = 4s;

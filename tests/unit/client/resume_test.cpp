@@ -56,7 +56,10 @@ TEST_F(PartialResumeTest, FailsOnlyTheIoOfTheUnavailableGroup) {
     EXPECT_TRUE(read_bytes(*client_, 0) == make_bytes(value));
     EXPECT_TRUE(simulation_.run_task(client_->volume->change_reservation({})).is_ok());
   }
-  for (Target* target : paused_targets_) target->process.resume();
+  for (Target* target : paused_targets_) {
+    EXPECT_EQ(count_requests(Opcode::kToken, target), 0);
+    target->process.resume();
+  }
   wait_until_healthy();
   EXPECT_FALSE(client_->volume->is_awaiting_fence());
   // Neither of the writes that timed out was sent.
