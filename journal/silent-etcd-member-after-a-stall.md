@@ -6,7 +6,8 @@
 
 **Cause.** The stall extended the timeout of each single request, and the managers waited for the dead member.
 
-**Fix.** One request takes at most 10 s. The extension still applies to the retries as a whole.
+**Fix.** One request takes at most 8 s. The extension still applies to the retries as a whole. A first limit of 10 s left a pause of 11 s in
+2 of 9 runs, which is longer than the IO timeout.
 
 **Test.** `SilentEtcdMember.IsLeftBeforeTheTimeoutOfASlowEtcd`.
 

@@ -18,7 +18,8 @@ constexpr Duration kProbeTimeout = 100ms;
 constexpr Duration kFirstAttemptTimeout = 500ms;
 constexpr Duration kRetryInterval = 20ms;
 // However slow etcd has been, a member that is silent for this long may be down while the others work.
-constexpr Duration kMaxRequestTimeout = 10s;
+// Above etcd's own request timeout with default settings (7 s), and below the IO timeout.
+constexpr Duration kMaxRequestTimeout = 8s;
 constexpr int kGrpcOutOfRange = 11;
 
 const json& find_field(const json& reply, const std::string& pointer) {

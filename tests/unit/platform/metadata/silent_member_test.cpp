@@ -17,7 +17,7 @@ TEST(SilentEtcdMember, IsLeftBeforeTheTimeoutOfASlowEtcd) {
   (*client)->record_write_latency(kMaxEtcdWriteLatency);
   const auto reply =
       (*client)->send_request("kv/txn", nlohmann::json::object(), (*client)->get_timeout_extension());
-  EXPECT_TRUE(reply.get_status().get_message().ends_with("timeout after 10000 ms"))
+  EXPECT_TRUE(reply.get_status().get_message().ends_with("timeout after 8000 ms"))
       << reply.get_status().get_message();
 }
 
