@@ -10,7 +10,8 @@ btrfs syncs a buffered `RWF_DSYNC` write inside `io_uring_enter`.
 
 ## Fix
 
-Buffered writes are submitted with `IOSQE_ASYNC`.
+Buffered writes are submitted with `IOSQE_ASYNC`. So are reads that bypass the cache: the periodic reads of a
+[drive's lease](second-path-overwrites-log.md) brought the stall back, because they waited for the inode lock of the stalled sync.
 
 ## Tests
 
@@ -18,4 +19,4 @@ Buffered writes are submitted with `IOSQE_ASYNC`.
 
 ## Cost and limits
 
-Each buffered write goes through a kernel worker. Direct IO is unchanged.
+Each buffered write, and each read of the scrub, the lease or an opening, goes through a kernel worker.

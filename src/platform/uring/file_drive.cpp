@@ -172,7 +172,7 @@ class FileDrive final : public Drive {
                             data.size() + kBlockSize, POSIX_FADV_DONTNEED);
       co_await execute(request, create_resources());
     }
-    co_return co_await transfer(Transfer::kRead, offset_bytes, data, direct_file_);
+    co_return co_await transfer(Transfer::kRead, offset_bytes, data, true);
   }
   Task<Status> write_durably(uint64_t offset_bytes, ByteSpan data) override {
     return transfer(Transfer::kDurableWrite, offset_bytes, data);
@@ -286,8 +286,7 @@ class FileDrive final : public Drive {
   }
 
   // `file` replaces file_ unless it is null.
-  Task<Status> transfer(Transfer type, uint64_t offset_bytes, ByteSpan data,
-                        std::shared_ptr<const FileDescriptor> file = nullptr) {
+  Task<Status> transfer(Transfer type, uint64_t offset_bytes, ByteSpan data, bool is_uncached = false) {
     const char* const verb = type == Transfer::kRead ? "read" : "write";
     TWINBLOCK_CO_RETURN_IF_ERROR(check_range(verb, offset_bytes, data.size()));
     while (!data.empty()) {
@@ -310,13 +309,14 @@ class FileDrive final : public Drive {
         const ByteSpan part = data.first(std::min(data.size(), kMaxRequestBytes));
         // A smaller Buffer is not aligned for direct IO.
         const auto resources = create_resources(Buffer(std::max<size_t>(part.size(), kBlockSize)));
-        if (file != nullptr) resources->file = file;
+        if (is_uncached && direct_file_ != nullptr) resources->file = direct_file_;
         if (type != Transfer::kRead) std::ranges::copy(part, resources->buffer.data());
         io_uring_sqe request{};
         io_uring_prep_rw(type == Transfer::kRead ? IORING_OP_READ : IORING_OP_WRITE, &request,
                          resources->file->get(), resources->buffer.data(), part.size(), offset_bytes);
-        // btrfs would sync a buffered write inside io_uring_enter().
-        if (properties_.is_buffered && type != Transfer::kRead) request.flags |= IOSQE_ASYNC;
+        // Inside io_uring_enter(), btrfs would sync a buffered write, and make a direct read wait for that
+        // sync.
+        if (is_uncached || (properties_.is_buffered && type != Transfer::kRead)) request.flags |= IOSQE_ASYNC;
         std::optional<CountedScope> durable_write;
         if (type == Transfer::kDurableWrite) {
           request.rw_flags = RWF_DSYNC;
