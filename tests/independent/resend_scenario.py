@@ -134,11 +134,13 @@ class ResendScenario(RecordedCluster):
         active_seconds = sum(min(later - earlier, 1) for earlier, later in zip(times, times[1:]))
         return len(times) <= WINDOW_REQUEST_COUNT or active_seconds <= seconds
 
-    def list_unconfirmed_discards(self, events):
+    def list_unconfirmed_discards(self, events, is_direct):
         """Returns (time, discard) for those among the last requests before each possible disconnection."""
         discards = []
         for loss_time, _ in self.resend_windows:
             earlier = [event for event in events if event["end"] < loss_time][-WINDOW_REQUEST_COUNT:]
+            if is_direct:  # The daemon polls its socket.
+                earlier = [event for event in earlier if event["end"] > loss_time - 1]
             concurrent = [event for event in events if event["start"] - 1 <= loss_time <= event["end"]]
             discards += [(loss_time, event) for event in earlier + concurrent if event["kind"] == "discard"]
         return discards
@@ -150,7 +152,7 @@ class ResendScenario(RecordedCluster):
             events = [
                 event for event in self.read_complete_events(node_name) if event["kind"] in REQUEST_KINDS
             ]
-            originals = self.list_unconfirmed_discards(events)
+            originals = self.list_unconfirmed_discards(events, is_direct="qemu" not in node_name)
             for event in events:
                 key = event["kind"], event["sector"], len(event["tags"])
                 if event["status"] == "ok":
