@@ -77,8 +77,10 @@ void assume_lost_clients(pb::DaemonState& state) {
     if (record.nbd_export_name().empty()) continue;
     record.set_was_selected_as_default(true);
     // An export that already has the name keeps it until its end.
-    if (record.nbd_export_name() == record.volume_name()) interrupted_uuids.erase(record.volume_uuid());
-    record.set_nbd_client_loss(pb::NBD_CLIENT_LOSS_INTERRUPTED);
+    const bool was_interrupted =
+        record.nbd_export_name() == record.volume_name() && interrupted_uuids.erase(record.volume_uuid()) > 0;
+    record.set_nbd_client_loss(was_interrupted ? pb::NBD_CLIENT_LOSS_INTERRUPTED
+                                               : pb::NBD_CLIENT_LOSS_CLOSED_WHILE_IDLE);
   }
   for (auto& [name, restriction] : *state.mutable_nbd_name_restrictions()) {
     if (interrupted_uuids.contains(restriction.volume_uuid())) restriction.set_allows_writes(false);
