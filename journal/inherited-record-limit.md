@@ -10,6 +10,6 @@
 client can reach the next export by a name that it has used. At first that held only in those two cases, and the simulator then found a failed discard in
 the renamed successor of a fenced export.
 
-**Test.** `test_new_attach_ends_the_refusals_of_a_record_that_does_not_expire` and its neighbour in `tests/cluster/test_resend_evidence.py`.
+**Test.** `test_export_that_no_earlier_client_can_reach_inherits_no_record` in `tests/cluster/test_resend_evidence.py`.
 
 **Cost.** None.

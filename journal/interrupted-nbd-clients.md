@@ -22,8 +22,8 @@ flag for the empty name.
 **Cost.** After a crash, or a detach or SIGTERM with a client connected, later writable exports are named `VOLUME~ID` until the socket
 file is removed. One optional field of the saved state.
 
-**Two later cases.** A proxy that ends while idle sends the same bytes as fio. The daemon now [identifies its peer](resend-evidence.md), and the end of a proxy
-counts as an interruption (`test_client_behind_an_ended_proxy_reaches_no_later_writable_export`). Earlier releases did not save how connections ended, so a planned
-upgrade now assumes one too (`test_client_interrupted_before_the_upgrade_reaches_no_later_writable_export`). Both rename the next export.
+**Proxies.** A proxy that ends while idle sends the same bytes as fio. The daemon now [identifies its peer](resend-evidence.md), and the end of a proxy without
+`NBD_CMD_DISC` counts as an interruption (`test_client_behind_an_ended_proxy_reaches_no_later_writable_export`).
 
-**Not fixed.** A proxy that the daemon cannot inspect, as from a container, still looks like fio there. Only the first option would stop its client.
+**Not fixed.** An unrecognized proxy, a server that disconnects properly, and a client that an earlier release had lost each have an expected failure. Renaming was
+built for the last two, and undone: a tester showed that it took the name after every upgrade, and after a read-only run of `qemu-nbd`.

@@ -7,20 +7,19 @@
 **Cause.** [The identification of peers](resend-evidence.md) took every `qemu-*` program and every user of libnbd for the final client. The first was a
 regression. nbdkit also sends `NBD_CMD_DISC` when it has lost its client.
 
-**Fix.** The exit of a server, its read of a reply and its disconnect confirm nothing. A planned restart no longer restores an earlier release's trust in a proxy.
+**Fix.** The exit of a server and its read of a reply confirm nothing. A planned restart no longer restores an earlier release's trust in a proxy.
 
-That left two cases, the second found by another tester: a running `qemu-nbd`, and one that exits normally. Ignoring its disconnect was not enough, because its
-last flush reuses the cookie of the write. Its cookies now confirm a record only against a crash of the daemon. Before each write the daemon lists the server's
-sockets, and if one has gone, the writes among the last 512 requests count as those of a lost connection.
+**Test.** `test_kill_of_an_nbd_server_confirms_nothing` and its neighbours in `tests/cluster/test_resend_evidence.py`.
 
-That alone would fail `qemu-io` runs that follow each other through one server. So the daemon also looks for the process behind the server's Unix socket, and
-ends the records with it.
+**Cost.** After a server is killed, a repeat of its last writes can fail.
 
-**Test.** `test_resend_through_a_qemu_server_does_not_replace_a_newer_write` and its neighbours in `tests/cluster/test_resend_evidence.py`.
+**Not fixed.** A server that keeps its connection, or ends it properly, still hides the loss of its client. Two attempts passed their tests and were undone:
 
-**Cost.** A repeat of the last 512 writes of a connection through nbdkit can fail, and so can one of a remote or unknown client of `qemu-nbd`. Each write through
-a QEMU server takes one `statx` for each of its descriptors.
+| Attempt | What a tester then found |
+|---|---|
+| Ignore the `NBD_CMD_DISC` of a server, and rename the next export | Successive `qemu-img` runs got `EIO`, and so did a libnbd program with an unrelated listener. A read-only run cost the export its name. |
+| List the sockets of `qemu-nbd` before each write, and abandon its last 512 requests when one has gone | The same errors for TCP clients, and for a live writer when a reader left. Five times the CPU per write. It missed a half-open client and a crash of the daemon. |
 
-**Not fixed.** Other clients of the server can send any number of requests before the resend, and the daemon cannot tell whose a request is. Only a record of
-every write would cover that. Other servers that keep their connection are not watched. `test_resend_through_a_busy_qemu_server_does_not_replace_a_newer_write`
-is an expected failure.
+The daemon receives the same bytes whether the server's client has its reply or not, so any refusal also hits use with no fault.
+nbdkit omits its disconnect at an ordinary exit, so its read of a reply counts again too.
+`test_resend_through_an_nbd_server_does_not_replace_a_newer_write` is an expected failure.

@@ -32,7 +32,7 @@ at each loss. On a loaded machine:
 | Failed share of requests | NBD | NVMe/TCP | `qemu-nbd`, beside a reader |
 |---|---|---|---|
 | That version, one run | 6.9% | 1.0% | 1.1% |
-| Now, two runs | 0.6% and 1.5% | 1.4% and 0.9% | 0.8% and 2.9% |
+| Afterwards, five runs | 0.6 to 2.3% | 0.6 to 2.6% | 0.8 to 3.1% |
 
 The rest are discards in flight at a crash beside a reader, or with a reply that was read after the last poll. The check's clients now also free their closed sockets:
 the daemon cannot tell a closed TCP socket from one of another network namespace, and with those 5.0% of the NVMe requests failed.
@@ -44,6 +44,9 @@ the reply, the second A is a resend, and applying it shows A, B, A. If it has th
 no wait adds any. Recording more does not help, because the crash can fall between the delivery and its record. For a reply in flight to a remote client,
 the error is the only answer that is never wrong data. For a local one, a second process could keep the sockets for a last poll by the next daemon. That was
 not built: clients would not see the crash until a new daemon starts.
+
+**A proxy that the daemon does not recognize.** Distrusting every such peer failed successive fio runs when the daemon was in a container, and was undone.
+Its read of a reply counts on an exclusive export.
 
 **A late resend of a command whose data never arrived.** Its record matches any data, and fails a resend only after an abort. It keeps its window, because
 otherwise nobody could write that range again.

@@ -575,7 +575,7 @@ void ExportRequest::record_read(const ByteRange& range, const Operation& operati
     }
     if (entry->session != nullptr && entry->reply_number != WriteTable::kNever) {
       // Whoever receives this read's data has received the earlier replies of its session.
-      if (entry->session == &session_ && !session_.outlasts_clients()) continue;
+      if (entry->session == &session_) continue;
       if (std::exchange(polled_session, entry->session) != entry->session) entry->session->poll_delivery();
     }
     flags |= WriteRecord::kObserved;

@@ -35,7 +35,6 @@ void ExportSession::set_peer_process(const PeerProcess& process) {
   set_peer_kind(process.get_kind());
   if (ends_with_process(process.get_kind()) && export_->client_processes_.add_session(process.get_id()))
     process_id_ = process.get_id();
-  if (outlasts_clients()) update_server_clients(*peer_process_);
   update_answered_writes();
 }
 
@@ -50,7 +49,6 @@ void ExportSession::update_answered_writes() {
 
 void ExportSession::update_peer_kind() {
   if (!peer_process_) return;
-  if (outlasts_clients()) return update_server_clients(*peer_process_);
   const bool is_inspected = peer_process_->update_kind();
   PeerKind kind = peer_process_->get_kind();
   // A socket that outlives its process has passed to another.
@@ -65,22 +63,12 @@ void ExportSession::update_peer_kind() {
   release_process();
 }
 
-void ExportSession::update_server_clients(PeerProcess& server) {
-  if (server.update_clients()) abandon_answered_writes();
-  const int process_id = server.get_client_id();
-  if (process_id == process_id_) return;
-  if (process_id_ != 0) export_->writes_.clear_process(*this);
-  release_process();
-  if (process_id != 0 && export_->client_processes_.add_session(process_id)) process_id_ = process_id;
-}
-
 void ExportSession::release_process() {
   if (process_id_ != 0) export_->client_processes_.remove_session(std::exchange(process_id_, 0));
 }
 
 bool ExportSession::may_have_interrupted_client(bool has_disconnected) const {
-  if (process_id_ != 0 && export_->client_processes_.has_exited(process_id_)) return false;
-  return has_disconnected ? is_nbd_server() : peer_kind_ && has_own_clients(*peer_kind_);
+  return !has_disconnected && peer_kind_ && has_own_clients(*peer_kind_);
 }
 
 // An NVMe host resends only on a new controller, and that closes the old one first.
@@ -117,7 +105,7 @@ void ExportSession::record_command(uint64_t tag) {
   advance_resend_window();
   if (const Reply& reply = get_last_reply(tag); reply.tag == tag && reply.number != 0) {
     ignores_delivery_ |= protocol_ == WriteRecord::Protocol::kNbd && !trusts_delivery();
-    outlasts_clients() ? mark_delivered_replies(reply.number) : confirm_replies(reply.number);
+    confirm_replies(reply.number);
   }
   if (std::exchange(has_unpolled_discard_, false)) poll_delivery();
 }
@@ -152,15 +140,6 @@ void ExportSession::confirm_replies(uint64_t last_reply_number) {
   }
 }
 
-// The server has these replies. Their records still apply if it loses a client, but not after a crash.
-void ExportSession::mark_delivered_replies(uint64_t last_reply_number) {
-  for (auto entry = answered_writes_.rbegin(); entry != answered_writes_.rend(); ++entry) {
-    WriteRecord& record = export_->writes_.get_record(*entry);
-    if (record.was_delivered != 0) break;
-    if (entry->reply_number <= last_reply_number) record.was_delivered = 1;
-  }
-}
-
 // The reader of the socket may be a proxy. On a shared volume a reply that it drops would be enough to
 // replace another node's write, so only the client's own messages count there.
 void ExportSession::poll_delivery() {
@@ -173,7 +152,7 @@ void ExportSession::poll_final_delivery() {
   if (may_be_proxy()) return;
   for (WriteTable::Entry* entry : list_delivered_writes()) {
     WriteRecord& record = export_->writes_.get_record(*entry);
-    record.was_delivered = 1;
+    record.was_delivered = record.has_resend_window = 1;
     // It would fail the next equal write, whose record would fail the one after that.
     if (trusts_delivery() && (record.flags & WriteRecord::kAborted) != 0)
       export_->writes_.remove_entry(*entry);
@@ -208,21 +187,13 @@ void ExportSession::run_scheduled_poll() {
   export_->environment_.arm_timer(poll_timer_, export_->environment_.get_time() + poll_interval_);
 }
 
-void ExportSession::abandon_answered_writes() {
-  while (!answered_writes_.empty()) {
-    if (outlasts_clients()) export_->writes_.get_record(answered_writes_.front()).was_delivered = 0;
-    export_->writes_.abandon_entry(answered_writes_.front());
-  }
-}
-
 void ExportSession::abandon_writes() {
   answered_writes_.splice(answered_writes_.end(), held_writes_);
-  abandon_answered_writes();
+  while (!answered_writes_.empty()) export_->writes_.abandon_entry(answered_writes_.front());
   release_process();
 }
 
-void ExportSession::save_state(pb::SessionState& state) {
-  update_peer_kind();
+void ExportSession::save_state(pb::SessionState& state) const {
   state.set_access_generation(access_generation_);
   state.set_reuses_cookies(ignores_delivery_);
   for (const WriteTable::Entry& entry : answered_writes_) state.add_write_indexes(entry.index);

@@ -61,9 +61,7 @@ class ExportSession : public AutoUnlinkHook {
     if (!ignores_delivery_) confirm_all_replies();
   }
   // The peer has stated that it ends the session.
-  void record_disconnect() {
-    if (!is_nbd_server() && peer_kind_ != PeerKind::kNbdServer) confirm_all_replies();
-  }
+  void record_disconnect() { confirm_all_replies(); }
   void set_peer_kind(PeerKind kind) {
     peer_kind_ = kind;
     ignores_delivery_ = may_be_proxy();
@@ -80,7 +78,7 @@ class ExportSession : public AutoUnlinkHook {
   void abandon_writes();
 
   // For a planned restart. The next process has the same write table, in which these writes are abandoned.
-  void save_state(pb::SessionState& state);
+  void save_state(pb::SessionState& state) const;
   void restore_state(const pb::SessionState& state);
 
  private:
@@ -98,13 +96,8 @@ class ExportSession : public AutoUnlinkHook {
   bool has_resend_window() const {
     return has_linux_client_ || !peer_kind_ || resends_within_window(*peer_kind_);
   }
-  // It also sends NBD_CMD_DISC when it has lost its client.
-  bool is_nbd_server() const { return peer_kind_ == PeerKind::kNbdkit || outlasts_clients(); }
-  bool outlasts_clients() const { return peer_kind_ == PeerKind::kQemuNbd; }
   // Call it before each write.
   void update_peer_kind();
-  void update_server_clients(PeerProcess& server);
-  void abandon_answered_writes();
   void update_answered_writes();
   void release_process();
   bool may_resend_on_other_session() const;
@@ -116,7 +109,6 @@ class ExportSession : public AutoUnlinkHook {
   void record_command(uint64_t tag);
   void record_reply(uint64_t tag, WriteTable::EntryList& writes);
   void confirm_replies(uint64_t last_reply_number);
-  void mark_delivered_replies(uint64_t last_reply_number);
   void record_reply_ends();
   WriteTable::Entries list_delivered_writes();
   void schedule_poll();

@@ -10,7 +10,6 @@
 #include <utility>
 
 #include "frontend/process_channels.h"
-#include "platform/uring/socket_delivery.h"
 
 namespace twinblock {
 namespace {
@@ -61,22 +60,26 @@ bool is_on_command_line(const ProcessImage& image, const ProcessChannel& listene
 }  // namespace
 
 std::optional<PeerKind> find_kind_by_name(int process_id) {
-  // The proxies among these can work without a socket for their client.
-  static const std::map<std::string_view, PeerKind> kKindsByProgram = {{"fio", PeerKind::kDirectClient},
-                                                                       {"nbd-client", PeerKind::kLinux},
-                                                                       {"nbdcopy", PeerKind::kDirectClient},
-                                                                       {"nbdkit", PeerKind::kNbdkit},
-                                                                       {"nc", PeerKind::kProxy},
-                                                                       {"ncat", PeerKind::kProxy},
-                                                                       {"qemu-img", PeerKind::kQemuClient},
-                                                                       {"qemu-io", PeerKind::kQemuClient},
+  // The proxies among these can work without a socket for their client. nbdkit omits NBD_CMD_DISC at an
+  // ordinary exit, so distrust would fail its next run.
+  static const std::map<std::string_view, PeerKind> kKindsByProgram = {
+      {"fio", PeerKind::kDirectClient},
+      {"nbd-client", PeerKind::kLinux},
+      {"nbdcopy", PeerKind::kDirectClient},
+      {"nbdkit", PeerKind::kNbdClient},
+      {"nc", PeerKind::kProxy},
+      {"ncat", PeerKind::kProxy},
+      {"qemu-img", PeerKind::kQemuClient},
+      {"qemu-io", PeerKind::kQemuClient},
 
-                                                                       {"socat", PeerKind::kProxy}};
-  if (process_id == 0) return PeerKind::kUnknown;
+      {"qemu-storage-daemon", PeerKind::kQemuServer},
+      {"socat", PeerKind::kProxy}};
+  if (process_id == 0) return PeerKind::kUninspected;
   if (process_id == getpid()) return PeerKind::kLinux;  // The socket pair of an nbd-device.
   std::error_code error;
   const auto found = kKindsByProgram.find(read_program_name(process_id, error));
   if (error == std::errc::no_such_file_or_directory) return PeerKind::kExited;
+  if (error) return PeerKind::kUninspected;
   return found == kKindsByProgram.end() ? std::nullopt : std::optional(found->second);
 }
 
@@ -91,13 +94,11 @@ PeerKind PeerProcess::identify_program() {
   std::error_code error;
   const std::string name = read_program_name(process_id_, error);
   image_ = read_image(process_id_);
-  if (name == "qemu-nbd" || name == "qemu-storage-daemon") {
+  if (name == "qemu-nbd") {
     program_ = Program::kQemuNbd;
-    if (name != "qemu-nbd")
-      return has_option(image_, "--nbd-server") ? PeerKind::kQemuNbd : PeerKind::kQemuServer;
     // Its client is then the kernel, which fails its requests when this process ends.
     const bool has_device = has_option(image_, "-c") || has_option(image_, "--connect");
-    return has_device ? PeerKind::kQemuClient : PeerKind::kQemuNbd;
+    return has_device ? PeerKind::kQemuClient : PeerKind::kQemuServer;
   }
   if (name.starts_with("qemu-system-") || name == "qemu-kvm") {
     program_ = Program::kEmulator;
@@ -130,7 +131,7 @@ std::optional<PeerKind> PeerProcess::inspect_channels() {
   if (program_ == Program::kEmulator) return is_server ? PeerKind::kQemuServer : PeerKind::kQemuClient;
   if (channels->empty()) return PeerKind::kDirectClient;
   if (program_ == Program::kLibnbd) return is_server ? PeerKind::kNbdServer : PeerKind::kNbdClient;
-  return is_server ? PeerKind::kProxy : PeerKind::kUnknown;
+  return is_server ? PeerKind::kProxy : PeerKind::kNbdClient;
 }
 
 bool PeerProcess::update_kind() {
@@ -140,27 +141,6 @@ bool PeerProcess::update_kind() {
   const std::optional<PeerKind> kind = inspect_channels();
   if (kind && (ends_with_process(kind_) || !ends_with_process(*kind))) kind_ = *kind;
   return kind.has_value();
-}
-
-int PeerProcess::find_only_client() const {
-  const auto is_known_client = [](int process_id) {
-    return ends_with_process(find_kind_by_name(process_id).value_or(PeerKind::kUnknown));
-  };
-  std::set<int> owner_ids;
-  for (const ProcessChannel& channel :
-       list_channels(process_id_, 0).value_or(std::vector<ProcessChannel>())) {
-    if (channel.kind != ProcessChannel::Kind::kConnection) continue;
-    const uint64_t inode = channel.unix_inode == 0 ? 0 : find_unix_peer_inode(channel.unix_inode).value_or(0);
-    owner_ids.insert(inode == 0 ? 0 : find_socket_owner(inode, is_known_client));
-    if (owner_ids.size() > 1 || owner_ids.contains(0)) return 0;
-  }
-  return owner_ids.empty() ? 0 : *owner_ids.begin();
-}
-
-bool PeerProcess::update_clients() {
-  const std::set<uint64_t> previous_inodes = std::exchange(socket_inodes_, list_socket_inodes(process_id_));
-  if (socket_inodes_ != previous_inodes) client_id_ = find_only_client();
-  return !std::ranges::includes(socket_inodes_, previous_inodes);
 }
 
 }  // namespace twinblock

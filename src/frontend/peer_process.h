@@ -11,14 +11,13 @@ namespace twinblock {
 
 enum class PeerKind : uint8_t {
   kUnknown,       // It may be a proxy, so neither its read of a reply nor its exit proves anything.
+  kUninspected,   // A local process that this one may not inspect. Distrust would fail plain fio runs.
   kExited,        // Linux or another process has taken the socket over.
   kLinux,         // A driver of this machine's kernel.
   kQemuClient,    // QEMU without an NBD server.
   kDirectClient,  // Another program that cannot have a client of its own.
-  kNbdClient,     // Any other program that uses libnbd and accepts no connections.
-  kQemuNbd,       // QEMU that was started as an NBD server. It keeps its connection when it loses a client.
-  kQemuServer,    // QEMU that may have started an NBD server by a monitor command.
-  kNbdkit,        // It uses libnbd for its own clients.
+  kNbdClient,     // Any other program that accepts no connections.
+  kQemuServer,    // QEMU with an NBD server, or with a listening socket that may be one.
   kNbdServer,     // Another program that uses libnbd and accepts connections.
   kProxy,         // Another program with a listening socket, or a connection that may be a client's.
 };
@@ -29,15 +28,15 @@ constexpr bool ends_with_process(PeerKind kind) {
 }
 // It has a reply once that has left the socket.
 constexpr bool is_final_reader(PeerKind kind) {
-  return ends_with_process(kind) || kind == PeerKind::kLinux || kind == PeerKind::kNbdClient;
+  return ends_with_process(kind) || kind == PeerKind::kLinux || kind == PeerKind::kNbdClient ||
+         kind == PeerKind::kUninspected;
 }
 constexpr bool resends_within_window(PeerKind kind) {
-  return kind == PeerKind::kLinux || kind == PeerKind::kQemuClient || kind == PeerKind::kQemuNbd ||
-         kind == PeerKind::kQemuServer;
+  return kind == PeerKind::kLinux || kind == PeerKind::kQemuClient || kind == PeerKind::kQemuServer ||
+         kind == PeerKind::kUninspected;
 }
 constexpr bool has_own_clients(PeerKind kind) {
-  return kind == PeerKind::kQemuNbd || kind == PeerKind::kQemuServer || kind == PeerKind::kNbdkit ||
-         kind == PeerKind::kNbdServer || kind == PeerKind::kProxy;
+  return kind == PeerKind::kQemuServer || kind == PeerKind::kNbdServer || kind == PeerKind::kProxy;
 }
 
 // What only the address space of a process tells.
@@ -62,10 +61,6 @@ class PeerProcess {
   // A client can become a server at any time, and then counts as one for good. Returns false if the process
   // is exiting or cannot be inspected any more.
   bool update_kind();
-  // For a server. Returns whether it has closed a socket since the last call.
-  bool update_clients();
-  // Its only client at that call, if the requests of that one end with its process. Otherwise 0.
-  int get_client_id() const { return client_id_; }
 
  private:
   // The programs whose kind does not follow from their name.
@@ -73,7 +68,6 @@ class PeerProcess {
 
   PeerKind identify_program();
   std::optional<PeerKind> inspect_channels();
-  int find_only_client() const;
 
   int process_id_;
   ProcessImage image_;
@@ -81,7 +75,6 @@ class PeerProcess {
   Program program_ = Program::kNone;
   std::optional<size_t> descriptor_count_;  // At the last inspection.
   std::set<uint64_t> socket_inodes_;
-  int client_id_ = 0;
   PeerKind kind_;
 };
 

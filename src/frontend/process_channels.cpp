@@ -104,7 +104,7 @@ class ChannelFinder {
       const bool is_listening = columns[3] == "00010000";
       return ProcessChannel{
           is_listening ? ProcessChannel::Kind::kListener : ProcessChannel::Kind::kConnection, file.descriptor,
-          columns[7], 0, file.inode};
+          columns[7]};
     }
     const std::optional<uint64_t> peer_inode = find_unix_peer_inode(file.inode);
     if (peer_inode && (*peer_inode == 0 || contains_socket(files_, *peer_inode) ||
@@ -174,14 +174,13 @@ std::optional<std::vector<ProcessChannel>> list_channels(int process_id, uint64_
   return channels;
 }
 
-int find_socket_owner(uint64_t inode, bool (*is_candidate)(int process_id)) {
+int find_socket_owner(uint64_t inode) {
   // The next connection is likely to have the same owner.
   static std::atomic<int> last_owner_id;
   std::vector<int> process_ids = list_numbered_entries("/proc");
   process_ids.insert(process_ids.begin(), last_owner_id);
   for (const int process_id : process_ids) {
-    if (is_candidate(process_id) && contains_socket(list_open_files(process_id), inode))
-      return last_owner_id = process_id;
+    if (contains_socket(list_open_files(process_id), inode)) return last_owner_id = process_id;
   }
   return 0;
 }

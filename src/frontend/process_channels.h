@@ -20,7 +20,6 @@ struct ProcessChannel {
   int descriptor = 0;
   std::string path;   // Of a Unix socket.
   uint16_t port = 0;  // The local one of a TCP socket.
-  uint64_t unix_inode = 0;
 };
 
 // Returns 0 if the process has exited or cannot be inspected.
@@ -29,7 +28,7 @@ std::set<uint64_t> list_socket_inodes(int process_id);
 // Omits the connections to this process. `tcp_inode` is that of one such TCP connection, or 0. Returns
 // nothing if the process has exited or cannot be inspected.
 std::optional<std::vector<ProcessChannel>> list_channels(int process_id, uint64_t tcp_inode);
-// Returns a process that has that socket and satisfies `is_candidate`, or 0.
-int find_socket_owner(uint64_t inode, bool (*is_candidate)(int process_id));
+// Returns a process that has that socket, or 0.
+int find_socket_owner(uint64_t inode);
 
 }  // namespace twinblock

@@ -20,7 +20,7 @@ WriteTable::SizeClassAndOffset::type WriteTable::SizeClassAndOffset::operator()(
 WriteTable::WriteTable(std::unique_ptr<WriteRecordStorage> storage)
     : storage_(std::move(storage)), records_(storage_->get_records()) {
   std::array<int, kProcessSlotCount> process_ids{};
-  for (WriteRecord& record : records_) {
+  for (const WriteRecord& record : records_) {
     Entry& entry = append_entry();
     if (record.protocol == WriteRecord::Protocol::kSavedProcess && record.process_slot != 0) {
       entry.AutoUnlinkHook::unlink();
@@ -28,8 +28,6 @@ WriteTable::WriteTable(std::unique_ptr<WriteRecordStorage> storage)
       saved_processes_[process_ids[record.process_slot]] = &entry;
       continue;
     }
-    // Linux or QEMU has the reply.
-    if (record.was_delivered != 0 && record.has_resend_window != 0) record.kind = WriteRecord::Kind::kUnused;
     if (record.kind == WriteRecord::Kind::kUnused) continue;
     index_entry(entry);
     entry.end_sequence = 0;

@@ -11,6 +11,12 @@ def read_and_overwrite(server):
     return client
 
 
+def wait_for_record_removal(state_directory):
+    record_size, kind_offset = 32, 24
+    (path,) = state_directory.glob("*.writes")
+    wait_until(lambda: not any(path.read_bytes()[kind_offset::record_size]), "the removal of the records")
+
+
 def start_proxy(cluster, listen_address, server_address):
     proxy = cluster.spawn("proxy", ["socat", "-d", "-d", listen_address, server_address])
     wait_until(lambda: "listening on" in proxy.stderr_path.read_text(), "the proxy")

@@ -13,7 +13,7 @@ from frontend_support import Daemon
 from harness.machine import REPOSITORY_DIRECTORY, wait_until
 from nvme_queue_support import connect_queues, serve_nvme
 from pipelined_nbd_support import OLD_BLOCK, PipelinedNbdClient, abandon_write
-from resend_support import read_and_overwrite
+from resend_support import read_and_overwrite, wait_for_record_removal
 
 
 @pytest.fixture
@@ -63,14 +63,15 @@ def test_unread_write_of_a_program_can_be_repeated_after_its_exit(cluster, daemo
     ],
     ids=["listener", "tcp", "unix", "pipe"],
 )
-def test_program_that_opens_another_channel_confirms_nothing(cluster, daemon, channel):
+def test_exit_of_a_program_that_opens_another_channel_confirms_nothing(cluster, daemon, channel):
     path = cluster.serve(cluster.create_volume("other"), node="other").socket_path
     with socket.create_server(("127.0.0.1", 0)) as listener:
         start_program(
             cluster,
             f"client = PipelinedNbdClient('{daemon.socket_path}')",
             "channel = " + channel.format(port=listener.getsockname()[1], path=path),
-            "client.write_bytes(OLD_BLOCK)",
+            "client.send_write(OLD_BLOCK)",
+            "client.wait_for_unread_replies()",
         ).kill()
     assert read_and_overwrite(daemon).write_bytes(OLD_BLOCK) == errno.EIO
 
@@ -86,6 +87,10 @@ def test_exit_of_a_parent_confirms_no_write_of_its_child(cluster, daemon):
         "print('done', flush=True); os._exit(0)",
     )
     assert read_and_overwrite(daemon).write_bytes(OLD_BLOCK) == errno.EIO
+    # That record never expires, so the next export must not have it.
+    daemon.run("detach", "volume")
+    export_name = daemon.attach("volume")["nbd_export"]
+    assert PipelinedNbdClient(daemon.socket_path, export_name).write_bytes(OLD_BLOCK) == 0
 
 
 def test_nbd_program_that_has_read_its_reply_leaves_no_record(cluster, daemon):
@@ -102,6 +107,8 @@ def test_nvme_program_that_has_read_its_completion_leaves_no_record(cluster):
         "queues = connect_queues(server)",
         "queues[1].write(0, OLD_BLOCK)",
     )
+    # Until its delayed ACK, the completion counts as undelivered.
+    wait_for_record_removal(server.socket_path.with_suffix(".sock.state"))
     read_and_overwrite(server)
     assert connect_queues(server)[1].write(0, OLD_BLOCK)[0] == "ok"
 

@@ -130,7 +130,7 @@ def test_start_that_is_killed_before_it_listens_deletes_no_write_record(cluster)
     assert other.pread(len(BLOCK), 0) == bytes(len(BLOCK))
 
 
-@pytest.mark.parametrize("program", ["socat", "nbdkit", "qemu-nbd"])
+@pytest.mark.parametrize("program", ["socat", "qemu-nbd"])
 def test_client_behind_an_ended_proxy_reaches_no_later_writable_export(cluster, daemon, program):
     daemon.attach("volume")
     if program == "socat":
@@ -142,11 +142,7 @@ def test_client_behind_an_ended_proxy_reaches_no_later_writable_export(cluster, 
     client = PipelinedNbdClient(path)
     client.read_bytes()
     # The client is taken to have sent a write that the proxy never reads.
-    if program == "nbdkit":
-        client.close()  # nbdkit then sends NBD_CMD_DISC.
-        proxy.terminate()
-    else:
-        proxy.kill()
+    proxy.kill()
     daemon.run("detach", "volume")
     other = cluster.serve("volume", node="other")
     connect_nbd(other.get_uri()).pwrite(BLOCK, 0)
@@ -166,6 +162,19 @@ def test_program_with_a_listening_socket_keeps_the_name_by_its_disconnect(daemon
         handle.shutdown()
     daemon.run("detach", "volume")
     assert daemon.attach("volume")["nbd_export"] == "volume"
+
+
+@known_issue("the client of an NBD server that disconnects properly can write into the next export")
+def test_client_behind_a_stopped_nbd_server_reaches_no_later_writable_export(cluster, daemon):
+    daemon.attach("volume")
+    server = start_nbd_server(cluster, daemon, "qemu-nbd")
+    client = PipelinedNbdClient(server.socket_path)
+    client.read_bytes()
+    server.terminate()
+    daemon.run("detach", "volume")
+    new_name = daemon.attach("volume")["nbd_export"]
+    with expect_defect():
+        assert new_name != "volume"
 
 
 @known_issue("a proxy that is not recognized as one, and ends while idle, counts as a client that has exited")

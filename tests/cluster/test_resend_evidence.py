@@ -14,7 +14,7 @@ from harness.machine import TWINBLOCK, wait_until
 from harness.releases import all_releases
 from nvme_queue_support import connect_queues, serve_nvme
 from pipelined_nbd_support import BLOCK_SIZE, MIB, NEW_BLOCK, OLD_BLOCK, PipelinedNbdClient, abandon_write
-from resend_support import read_and_overwrite, start_nbd_server, start_proxy
+from resend_support import read_and_overwrite, start_nbd_server, start_proxy, wait_for_record_removal
 from test_upgrade import install_binary
 
 
@@ -53,9 +53,7 @@ def test_direct_client_that_has_read_its_reply_can_repeat_the_write(daemon):
 
 
 def check_repeat_after_crash(daemon):
-    record_size, kind_offset = 32, 24
-    (path,) = daemon.state_directory.glob("*.writes")
-    wait_until(lambda: not any(path.read_bytes()[kind_offset::record_size]), "the removal of the records")
+    wait_for_record_removal(daemon.state_directory)
     daemon.process.kill()
     daemon.start()
     assert read_and_overwrite(daemon).write_bytes(OLD_BLOCK) == 0
@@ -111,69 +109,84 @@ def test_proxy_from_before_an_upgrade_confirms_nothing(cluster, release_director
     check_resend_behind_socat(cluster, daemon, upgrades_daemon=True)
 
 
-@pytest.mark.parametrize("program", ["nbdkit", "qemu-nbd", "qemu-storage-daemon"])
-def test_end_of_an_nbd_server_confirms_nothing(cluster, daemon, program):
+@pytest.mark.parametrize("program", ["qemu-nbd", "qemu-storage-daemon"])
+def test_kill_of_an_nbd_server_confirms_nothing(cluster, daemon, program):
     server = start_nbd_server(cluster, daemon, program)
     resender = PipelinedNbdClient(server.socket_path)
     resender.send_write(OLD_BLOCK)
     resender.wait_for_unread_replies()
-    if program == "nbdkit":
-        resender.close()  # nbdkit then sends NBD_CMD_DISC.
-        server.terminate()
-    else:
-        server.kill()
+    server.kill()
     client = read_and_overwrite(daemon)
     assert PipelinedNbdClient(daemon.socket_path).write_bytes(OLD_BLOCK) == errno.EIO
     assert client.read_bytes() == NEW_BLOCK
 
 
 @pytest.mark.parametrize("family", [socket.AF_UNIX, socket.AF_INET])
-def test_libnbd_program_with_a_listening_socket_confirms_nothing(cluster, daemon, family):
+@pytest.mark.parametrize("disconnects", [False, True])
+def test_only_the_disconnect_of_a_listening_libnbd_program_confirms(cluster, daemon, family, disconnects):
     address = str(cluster.work_directory / "server.sock") if family == socket.AF_UNIX else ("127.0.0.1", 0)
     with socket.create_server(address, family=family):
         handle = connect_nbd(daemon.get_uri("volume"))
         handle.pwrite(OLD_BLOCK, 0)
-        handle.shutdown()
-    assert read_and_overwrite(daemon).write_bytes(OLD_BLOCK) == errno.EIO
+        if disconnects:
+            handle.shutdown()
+        del handle
+    assert read_and_overwrite(daemon).write_bytes(OLD_BLOCK) == (0 if disconnects else errno.EIO)
 
 
-@pytest.mark.parametrize("event", ["none", "stop", "daemon restart"])
-@pytest.mark.parametrize("program", ["qemu-nbd", "qemu-storage-daemon"])
-def test_resend_through_a_qemu_server_does_not_replace_a_newer_write(cluster, daemon, program, event):
+@known_issue("an NBD server that keeps its connection or ends it properly hides the loss of its client")
+@pytest.mark.parametrize("is_stopped", [False, True])
+@pytest.mark.parametrize("program", ["nbdkit", "qemu-nbd", "qemu-storage-daemon"])
+def test_resend_through_an_nbd_server_does_not_replace_a_newer_write(cluster, daemon, program, is_stopped):
     server = start_nbd_server(cluster, daemon, program)
     abandon_write(server.socket_path, OLD_BLOCK)
-    if event == "daemon restart":
-        PipelinedNbdClient(server.socket_path).read_bytes()
-        daemon.run("daemon", "restart")
-    elif event == "stop":
-        server.terminate()  # It flushes with the cookie of the write, and sends NBD_CMD_DISC.
+    if is_stopped:
+        server.terminate()
+        server.socket_path.unlink(missing_ok=True)
         server = start_nbd_server(cluster, daemon, program)
-    client = read_and_overwrite(server)
-    assert client.write_bytes(OLD_BLOCK) == errno.EIO
-    assert client.read_bytes() == NEW_BLOCK
+    client = read_and_overwrite(daemon)
+    PipelinedNbdClient(server.socket_path).write_bytes(OLD_BLOCK)
+    data = client.read_bytes()
+    with expect_defect():
+        assert data == NEW_BLOCK
 
 
-def test_successive_local_clients_of_a_qemu_nbd_can_restore_earlier_data(cluster, daemon):
-    server = start_nbd_server(cluster, daemon, "qemu-nbd")
-    command = ["qemu-io", "-f", "raw", f"nbd+unix:///volume?socket={server.socket_path}", "-c", "read 0 4k"]
-    for pattern in (1, 2, 1):
-        subprocess.run([*command, "-c", f"write -P {pattern} 0 4k"], check=True)
+@pytest.mark.parametrize("program", ["nbdkit", "qemu-nbd", "qemu-storage-daemon"])
+def test_successive_clients_of_an_nbd_server_can_restore_earlier_data(cluster, daemon, program):
+    server = start_nbd_server(cluster, daemon, program)
+    for data in (OLD_BLOCK, NEW_BLOCK, OLD_BLOCK):
+        handle = connect_nbd(f"nbd+unix:///volume?socket={server.socket_path}")
+        handle.pread(BLOCK_SIZE, 0)
+        handle.pwrite(data, 0)
+        handle.shutdown()
     server.terminate()
     daemon.run("detach", "volume")
     assert daemon.attach("volume")["nbd_export"] == "volume"
 
 
-@known_issue("an NBD server that keeps its connection hides a resend after 512 requests of its other clients")
-def test_resend_through_a_busy_qemu_server_does_not_replace_a_newer_write(cluster, daemon):
-    server = start_nbd_server(cluster, daemon, "qemu-storage-daemon")
-    resender = PipelinedNbdClient(server.socket_path)
-    resender.send_write(OLD_BLOCK)
-    resender.wait_for_unread_replies()
+def serve_in_pid_namespace(cluster):
+    path = cluster.work_directory / "isolated.sock"
+    command = [TWINBLOCK, "serve", cluster.create_volume("volume"), "--nbd", path]
+    server = cluster.spawn("serve", ["unshare", "--pid", "--kill-child", "--mount-proc", *command])
+    wait_until(server.stdout_path.read_text, "the endpoints")
+    server.socket_path = path
+    return server
+
+
+def test_client_that_the_daemon_cannot_inspect_can_restore_earlier_data(cluster):
+    server = serve_in_pid_namespace(cluster)
+    assert PipelinedNbdClient(server.socket_path).write_bytes(OLD_BLOCK) == 0
+    assert read_and_overwrite(server).write_bytes(OLD_BLOCK) == 0
+
+
+@known_issue("the read of a reply by a proxy that the daemon cannot inspect counts as its client's")
+def test_resend_behind_a_proxy_that_the_daemon_cannot_inspect_replaces_no_write(cluster):
+    server = serve_in_pid_namespace(cluster)
+    path = cluster.work_directory / "proxy.sock"
+    start_proxy(cluster, f"UNIX-LISTEN:{path}", f"UNIX-CONNECT:{server.socket_path}")
+    abandon_write(path, OLD_BLOCK)
     client = read_and_overwrite(server)
-    for _ in range(512):
-        client.read_bytes()
-    resender.close()
-    PipelinedNbdClient(server.socket_path).write_bytes(OLD_BLOCK)
+    client.write_bytes(OLD_BLOCK)
     data = client.read_bytes()
     with expect_defect():
         assert data == NEW_BLOCK
@@ -224,20 +237,6 @@ def test_late_resend_does_not_replace_a_newer_write(daemon):
         time.sleep(0.01)
     assert resender.write_bytes(OLD_BLOCK) == errno.EIO
     assert client.read_bytes() == NEW_BLOCK
-
-
-def test_new_attach_ends_the_refusals_of_a_record_that_does_not_expire(cluster):
-    daemon = Daemon(cluster)
-    daemon.attach(cluster.create_volume("volume"), mode="shared")
-    # With that socket, this process may have a client of its own.
-    with socket.socket(type=socket.SOCK_DGRAM):
-        connect_nbd(daemon.get_uri("volume")).pwrite(OLD_BLOCK, 0)
-    client = read_and_overwrite(daemon)
-    assert client.write_bytes(OLD_BLOCK) == errno.EIO
-    client.close()
-    daemon.run("detach", "volume")
-    export_name = daemon.attach("volume", mode="shared")["nbd_export"]
-    assert PipelinedNbdClient(daemon.socket_path, export_name).write_bytes(OLD_BLOCK) == 0
 
 
 def test_export_that_no_earlier_client_can_reach_inherits_no_record(daemon):

@@ -88,8 +88,7 @@ void NvmeQueue::identify_host(ExportSession& session) {
     get_stream().set_receive_buffer_bytes(static_cast<int>((entry_count_ + 1) * nvme::kMaxTransferBytes));
   if (is_connected_by_linux(*controller_, address)) return session.set_peer_kind(PeerKind::kLinux);
   if (!inode) return session.set_peer_kind(PeerKind::kUnknown);
-  identify_peer(
-      [inode = *inode] { return PeerProcess(find_socket_owner(inode, [](int) { return true; }), inode); });
+  identify_peer([inode = *inode] { return PeerProcess(find_socket_owner(inode), inode); });
 }
 
 void NvmeQueue::handle_close() {
