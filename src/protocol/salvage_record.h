@@ -18,6 +18,15 @@ inline uint32_t get_final_epoch(const pb::EpochInterval& interval) {
   return std::max(interval.last_epoch(), interval.joined_last_epoch());
 }
 
+// R11. UINT32_MAX if it is unknown.
+inline uint32_t get_first_unfenced_epoch(const pb::FenceHistory& history, uint64_t volume_id) {
+  uint32_t epoch = history.first_unfenced_epoch() == 0 ? UINT32_MAX : history.first_unfenced_epoch();
+  for (const pb::VolumeFence& fence : history.volumes()) {
+    if (fence.volume_id() == volume_id) epoch = std::max(epoch, fence.first_unfenced_epoch());
+  }
+  return epoch;
+}
+
 // R10
 inline bool is_map_repair(const pb::GroupRecord& group) {
   return group.is_automatic_salvage() && std::ranges::any_of(group.replicas(), &pb::Replica::has_damaged_map);

@@ -1,16 +1,14 @@
 """Faults beside the only intact copy of a block."""
 
-import nbd
-
 from drive_support import find_offset, flip_bit, read_block
 from frontend_support import connect_nbd
+from half_write_support import write_to_one_mirror
 from harness.known_issue import expect_defect, known_issue
 from harness.machine import wait_until
 from maintenance_support import start_with_one_group
 from recovery_support import make_block, open_volume, start_with_spare_target
 
 OLD_BLOCK, NEW_BLOCK = make_block("old", 0), make_block("new", 0)
-NODE_HOST = "127.5.0.1"
 
 
 def flip_block_bit(cluster, target_id, block):
@@ -32,17 +30,11 @@ def test_block_returns_after_a_transient_fault_in_its_last_copy(start_cluster):
     wait_until(lambda: cluster.run("volume", "verify", "data", check=False).returncode == 0, "the repair")
 
 
-def write_to_one_mirror(cluster, receiver_id, other_id):
+def interrupt_overwrite(cluster, receiver_id, other_id):
     """Leaves OLD_BLOCK on one target and NEW_BLOCK on the other, and kills the node."""
     with open_volume(cluster, "data") as handle:
         handle.pwrite(OLD_BLOCK, 0)
-    server = cluster.serve("data", source_host=NODE_HOST)
-    handle = connect_nbd(server.get_uri())
-    handle.pwrite(make_block("token", 1), len(OLD_BLOCK))
-    cluster.network.cut([NODE_HOST, cluster.get_host(receiver_id)], [cluster.get_host(other_id)])
-    handle.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(NEW_BLOCK)), 0)
-    wait_until(lambda: find_offset(cluster.get_drive_path(receiver_id), NEW_BLOCK), "the write")
-    server.kill()
+    write_to_one_mirror(cluster, receiver_id, other_id, NEW_BLOCK).kill()
 
 
 def kill_second_target(cluster):
@@ -55,7 +47,7 @@ def start_with_half_write(start_cluster, receiver_id, other_id):
     """Returns a cluster in which target-1 serves alone."""
     cluster = start_cluster(targets=2)
     cluster.create_volume("data")
-    write_to_one_mirror(cluster, receiver_id, other_id)
+    interrupt_overwrite(cluster, receiver_id, other_id)
     kill_second_target(cluster)
     return cluster
 
@@ -75,7 +67,7 @@ def test_damaged_half_write_leaves_the_block_of_the_mirror(start_cluster):
 
 def test_damaged_half_write_leaves_the_block_of_a_mirror_that_was_replaced(start_cluster):
     cluster = start_with_spare_target(start_cluster, ["data"])
-    write_to_one_mirror(cluster, "target-1", "target-2")
+    interrupt_overwrite(cluster, "target-1", "target-2")
     flip_block_bit(cluster, "target-1", NEW_BLOCK)
     kill_second_target(cluster)
     cluster.wait_until_healthy()

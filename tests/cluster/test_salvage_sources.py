@@ -2,7 +2,9 @@
 
 import pytest
 
+from drive_support import read_block
 from frontend_support import connect_nbd
+from half_write_support import write_to_one_mirror
 from harness.known_issue import expect_defect, known_issue
 from harness.machine import TWINBLOCK, wait_until
 from maintenance_support import (
@@ -159,19 +161,49 @@ def test_salvage_reads_both_drives_of_a_target(start_cluster, shards):
     salvage_without_loss(cluster)
 
 
-@known_issue("a salvage loses the last writes before the crash of the former replica", is_strict=False)
-def test_salvage_keeps_the_last_write_of_a_crashed_replica(start_cluster):
+@pytest.mark.parametrize("has_new_leader", [False, True], ids=["same_leader", "new_leader"])
+def test_salvage_keeps_the_last_write_of_a_crashed_replica(start_cluster, has_new_leader):
     cluster, (crashed_id, mirror_id) = start_with_one_group(start_cluster)
     block_copies(cluster, mirror_id)
     handle = connect_nbd(cluster.serve("data").get_uri())
     handle.pwrite(make_block("last", 0), 0)
     cluster.kill(crashed_id)
     cluster.wait_until_removed(crashed_id, "data")
+    if has_new_leader:
+        cluster.kill("manager-1")
+        cluster.start(only="manager-1")
     destroy_last_copy(cluster, mirror_id)
     start_targets(cluster, crashed_id)
-    lost_ranges = cluster.run_json("volume", "salvage", "data")["lost_ranges"]
+    assert cluster.run_json("volume", "salvage", "data")["lost_ranges"] == []
+    assert read_block(handle, 0) == make_block("last", 0)
+
+
+def salvage_after_fence(cluster, server):
+    """target-2 crashes, the writer detaches, and target-1 is lost. Returns the first block."""
+    cluster.kill("target-2")
+    assert server.terminate() == 0
+    cluster.kill("target-1")
+    cluster.network.heal()
+    start_targets(cluster, "target-2")
+    cluster.run("cluster", "confirm-metadata")
+    cluster.run("volume", "salvage", "data")
+    return read_block(connect_nbd(cluster.serve("data", mode="read-only").get_uri()), 0)
+
+
+def test_salvage_does_not_apply_a_fenced_write(start_cluster):
+    cluster, _ = start_with_one_group(start_cluster, targets=2)
+    server = write_to_one_mirror(cluster, "target-2", "target-1", make_block("fenced", 0))
+    assert salvage_after_fence(cluster, server) in (None, make_block("data", 0))
+
+
+@known_issue("after a fence, a salvage loses the last writes before a replica's crash", is_strict=False)
+def test_salvage_keeps_the_last_write_of_a_fenced_writer(start_cluster):
+    cluster, _ = start_with_one_group(start_cluster, targets=2)
+    handle = connect_nbd((server := cluster.serve("data")).get_uri())
+    handle.pwrite(make_block("last", 0), 0)
+    block = salvage_after_fence(cluster, server)
     with expect_defect():
-        assert lost_ranges == []
+        assert block == make_block("last", 0)
 
 
 def test_salvage_connects_five_replacements(start_cluster):

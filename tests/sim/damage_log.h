@@ -99,6 +99,8 @@ class DamageLog {
   // The highest version of `block` that a drive has now, or had before a fault. Empty if a running drive
   // whose log is damaged may have stored a write that no other drive has.
   std::optional<Version> find_highest_version(const BlockRange& block);
+  // R11: no fence, restart of the whole group or later write has followed the unsettled `run` of `block`.
+  bool is_write_pending(const BlockRange& block, const BlockRun& run);
   // A fault has corrupted a copy of `block`, at any time.
   bool was_corrupted(const BlockRange& block) const;
   // A fault has corrupted the drive's intact data of `version`, at any time.

@@ -71,6 +71,7 @@ class RunContext final : public SimulationHooks, public history::Recorder {
   std::map<std::string, uint32_t> target_history_ids;  // From the last update to each target, by its name.
   Duration min_nvme_request_timeout{};
   std::function<void(const history::FenceEvent&)> fence_observer;
+  std::map<std::pair<GroupId, VolumeId>, std::set<Epoch>> fence_repair_epochs;
   // Sees each data request other than a probe or settle, just before it is sent.
   std::function<void(const Process& source, const Process& destination)> request_observer;
 

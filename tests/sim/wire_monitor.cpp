@@ -115,6 +115,9 @@ void WireMonitor::observe_control_message(const Process& destination, const pb::
   if (!update.activations().empty()) context_.fire_trigger(Trigger::kActivation, &destination);
   if (!update.volumes().empty() || !update.volume_patches().empty() || !update.repairs().empty())
     context_.fire_trigger(Trigger::kRevocation, &destination);
+  for (const pb::RepairRequest& repair : update.repairs())
+    context_.fence_repair_epochs[{GroupId{repair.group_id()}, VolumeId{repair.volume_id()}}].insert(
+        Epoch{repair.epoch()});
   const uint32_t history_id = update.metadata_term_id() >> 32;
   if (history_id != 0) context_.target_history_ids[destination.get_name()] = history_id;
   if (!update.installs().empty()) audit_.observe_install(history_id);

@@ -5,6 +5,7 @@
 #include "base/simulation_hooks.h"
 #include "manager/groups/damaged_sources.h"
 #include "manager/groups/disconnected_mirrors.h"
+#include "manager/groups/fence_history.h"
 #include "manager/groups/map_repair.h"
 #include "manager/groups/replica_trust.h"
 #include "manager/groups/salvage_sources.h"
@@ -71,6 +72,7 @@ class EpochPlanner {
     if (record_.phase() == pb::GROUP_PHASE_SALVAGING) {
       record_.mutable_unmirrored_writes()->Add(group_.stored->unmirrored_writes.begin(),
                                                group_.stored->unmirrored_writes.end());
+      *record_.mutable_fence_history() = get_fence_history(group_);
     }
     // An older target would take one drive of a target for another.
     if (has_shared_target(record_) &&

@@ -8,6 +8,7 @@
 #include "manager/groups/deferred_copies.h"
 #include "manager/groups/disconnected_mirrors.h"
 #include "manager/groups/epoch_planner.h"
+#include "manager/groups/fence_history.h"
 #include "manager/groups/group_branches.h"
 #include "manager/groups/handover.h"
 #include "manager/groups/replica_trust.h"
@@ -456,6 +457,7 @@ void GroupReconciler::activate_pending_epoch(Group& group) {
       group.has_slow_drive()) {
     group.last_outage_time = state_.get_time();
   }
+  update_fence_history(state_, group, record);
   for (ReplicaAssignment& assignment : group.assignments) {
     update_superfluous_flag(group, assignment, record);
     update_history(group, record, assignment, state_.edit_assignment(group, assignment));

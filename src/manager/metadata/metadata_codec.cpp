@@ -74,6 +74,11 @@ void load_group(pb::StoredGroup& record, ClusterState& state) {
   GroupMetadata& metadata = state.edit_group(group);
   metadata.last_epoch = record.last_epoch();
   metadata.accepts_torn_blocks = record.accepts_torn_blocks();
+  if (!state.terms.empty() &&
+      state.terms.back().fence_tracking_revision() == record.fence_tracking_revision()) {
+    metadata.fence_history = record.fence_history();
+    metadata.fence_tracking_revision = record.fence_tracking_revision();
+  }
   metadata.is_missing = record.is_missing();
   metadata.is_unproven = record.is_unproven();
   metadata.required_proof = record.required_proof();
@@ -132,6 +137,9 @@ pb::StoredGroup make_stored_group(const Group& group) {
   *record.mutable_active() = group.get_active();
   record.set_last_epoch(group.stored->last_epoch);
   record.set_accepts_torn_blocks(group.stored->accepts_torn_blocks);
+  if (group.stored->fence_tracking_revision != 0)
+    *record.mutable_fence_history() = group.stored->fence_history;
+  record.set_fence_tracking_revision(group.stored->fence_tracking_revision);
   record.set_is_missing(group.stored->is_missing);
   record.set_is_unproven(group.stored->is_unproven);
   record.set_required_proof(group.stored->required_proof);
@@ -177,7 +185,9 @@ void add_revision(ClusterState& state, bool is_cluster_changed, std::vector<Muta
   if (state.term_id == 0) {
     state.term_id = generate_term_id(state.cluster->history_id(), state.environment.get_random());
     if (state.terms.size() >= kMaxStoredTermCount) state.terms.erase(state.terms.begin());
+    const uint64_t tracking_revision = state.terms.empty() ? 0 : state.terms.back().fence_tracking_revision();
     pb::StoredTerm& term = state.terms.emplace_back();
+    term.set_fence_tracking_revision(tracking_revision != 0 ? tracking_revision : state.cluster->revision());
     term.set_term_id(state.term_id);
     term.set_first_revision(state.cluster->revision());
   }

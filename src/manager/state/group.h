@@ -69,6 +69,8 @@ struct GroupMetadata {
   Drive* move_destination = nullptr;
   boost::container::flat_set<uint64_t> volume_ids_with_lost_blocks;
   std::vector<pb::VersionedRange> unmirrored_writes;
+  pb::FenceHistory fence_history;
+  uint64_t fence_tracking_revision = 0;
 
   void cancel_move() { move_source = move_destination = nullptr; }
 };

@@ -1,6 +1,7 @@
 #include "manager/volumes/volume_reconciler.h"
 
 #include "base/simulation_hooks.h"
+#include "manager/groups/fence_history.h"
 #include "manager/volumes/repair_delegation.h"
 
 namespace twinblock::manager {
@@ -204,6 +205,8 @@ void VolumeReconciler::advance_fence(Volume& volume, size_t group_index, uint64_
   if (fence.epoch != Epoch{} || !group.is_serving() || confirmed_version < version) return;
   fence.running_version = version;
   fence.epoch = group.get_active_epoch();
+  const bool is_reader_fence = version == volume.running_fence_version && volume.running_fence_revision == 0;
+  if (!is_reader_fence) record_fence(state_, *volume.groups[group_index], volume.get_id());
   for (const ReplicaAssignment& assignment : group.assignments) {
     if (assignment.replica == nullptr) continue;
     pb::RepairRequest& request = *outbox_.get_update(*assignment.drive->shard).add_repairs();

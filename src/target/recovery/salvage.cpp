@@ -12,6 +12,7 @@
 #include "protocol/lost_range_list.h"
 #include "protocol/salvage_record.h"
 #include "target/recovery/page_sources.h"
+#include "target/recovery/pending_writes.h"
 #include "target/recovery/run_cursor.h"
 
 namespace twinblock {
@@ -174,6 +175,19 @@ std::optional<int> find_page_copy(const BlockRun& own_run, RunSpan runs,
   return std::nullopt;
 }
 
+// R11: returns a replica whose highest, unsettled version was acknowledged or may still take effect.
+std::optional<int> find_unfenced_write(const pb::GroupRecord& group, VolumeId volume_id, RunSpan runs,
+                                       Version unmirrored_version) {
+  const auto run = std::ranges::find_if(runs, [&](const BlockRun& candidate) {
+    return candidate.version >= unmirrored_version && std::ranges::all_of(runs, [&](const BlockRun& other) {
+             return may_take_effect(group, volume_id, candidate, other);
+           });
+  });
+  if (run == runs.end() || !has_complete_history(group, runs)) return std::nullopt;
+  mark_coverage("salvage_unfenced_write");
+  return static_cast<int>(run - runs.begin());
+}
+
 bool is_already_lost(RunSpan runs, int index) {
   return runs[index].has_flag(kRunLost) &&
          std::ranges::none_of(runs, [&](const BlockRun& run) { return is_newer(run, runs[index]); });
@@ -207,6 +221,8 @@ SalvagePlan plan_window(const ReplicaContext& context, const BlockRange& window,
     if (restores_only_suspect_blocks && !runs[context.replica_index].has_flag(kRunSuspect)) continue;
     std::optional<int> index = find_current_replica(context, runs, unmirrored_version);
     if (!index) index = find_page_copy(runs[context.replica_index], runs, page_sources);
+    if (!index)
+      index = find_unfenced_write(context.group, window.segment.volume_id, runs, unmirrored_version);
     if (index) {
       const BlockRun& current = runs[*index];
       if (!is_newer(current, runs[context.replica_index])) continue;

@@ -1,0 +1,72 @@
+#include "manager/groups/fence_history.h"
+
+#include <algorithm>
+
+#include "protocol/salvage_record.h"
+
+namespace twinblock::manager {
+namespace {
+
+constexpr int kMaxVolumeCount = 64;
+
+// A leader of an earlier release completes fences without a record, and its term changes this value.
+uint64_t get_tracking_revision(const ClusterState& state) {
+  return state.terms.empty() ? 0 : state.terms.back().fence_tracking_revision();
+}
+
+bool has_history(const Group& group) { return group.stored->fence_history.first_unfenced_epoch() != 0; }
+
+// A repair skips a damaged block, although a syncing replica may have a lower version of it.
+uint32_t get_epoch_after_fence(const pb::GroupRecord& record) {
+  return record.epoch() + (std::ranges::all_of(record.replicas(), is_in_sync) ? 0 : 1);
+}
+
+void reset_history(ClusterState& state, Group& group, const pb::GroupRecord& record) {
+  if (get_tracking_revision(state) == 0) return;
+  GroupMetadata& metadata = state.edit_group(group);
+  metadata.fence_tracking_revision = get_tracking_revision(state);
+  metadata.fence_history.Clear();
+  metadata.fence_history.set_first_unfenced_epoch(get_epoch_after_fence(record));
+}
+
+}  // namespace
+
+void record_fence(ClusterState& state, Group& group, VolumeId volume_id) {
+  const uint32_t epoch = get_epoch_after_fence(group.get_active());
+  if (get_first_unfenced_epoch(group.stored->fence_history, to_integer(volume_id)) >= epoch) return;
+  auto& fences = *state.edit_group(group).fence_history.mutable_volumes();
+  const auto entry = std::ranges::find(fences, to_integer(volume_id), &pb::VolumeFence::volume_id);
+  if (entry == fences.end() && fences.size() == kMaxVolumeCount)
+    return reset_history(state, group, group.get_active());
+  pb::VolumeFence& fence = entry == fences.end() ? *fences.Add() : *entry;
+  fence.set_volume_id(to_integer(volume_id));
+  fence.set_first_unfenced_epoch(epoch);
+}
+
+void update_fence_history(ClusterState& state, Group& group, const pb::GroupRecord& next) {
+  // F1: unless a replica stayed up, restored metadata may have lost an attachment, which counts as fenced.
+  const bool has_stayed_up = group.get_active().phase() == pb::GROUP_PHASE_SERVING &&
+                             std::ranges::any_of(group.assignments, &ReplicaAssignment::is_running);
+  if (has_stayed_up && !has_history(group)) reset_history(state, group, group.get_active());
+  if (next.phase() == pb::GROUP_PHASE_SERVING && !has_stayed_up) reset_history(state, group, next);
+}
+
+pb::FenceHistory get_fence_history(const Group& group) {
+  if (!has_history(group) || group.stored->is_unproven || group.is_epoch_disputed) return {};
+  pb::FenceHistory history = group.stored->fence_history;
+  for (const uint64_t id : group.get_active().unrepaired_volume_ids()) {
+    pb::VolumeFence& fence = *history.add_volumes();
+    fence.set_volume_id(id);
+    fence.set_first_unfenced_epoch(UINT32_MAX);
+  }
+  return history;
+}
+
+bool has_fence_after(const Group& group, uint32_t epoch) {
+  const pb::FenceHistory history = get_fence_history(group);
+  return std::ranges::any_of(group.volumes, [&](const auto& entry) {
+    return get_first_unfenced_epoch(history, to_integer(entry.first)) > epoch;
+  });
+}
+
+}  // namespace twinblock::manager

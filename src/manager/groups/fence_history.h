@@ -1,0 +1,18 @@
+// R11: the fences that a group has completed without some replica. A failed write may take effect until its
+// fence, so recovery may keep an unsettled version of a returning replica if no fence has followed it.
+#pragma once
+
+#include "manager/state/cluster_state.h"
+
+namespace twinblock::manager {
+
+// Call before the repairs of a fence (F1) start in the active epoch.
+void record_fence(ClusterState& state, Group& group, VolumeId volume_id);
+// Call before `next` becomes active.
+void update_fence_history(ClusterState& state, Group& group, const pb::GroupRecord& next);
+// For a group record. Empty if it is unknown.
+pb::FenceHistory get_fence_history(const Group& group);
+// Whether a fence of any volume may have dropped a version that a replica applied in `epoch`.
+bool has_fence_after(const Group& group, uint32_t epoch);
+
+}  // namespace twinblock::manager

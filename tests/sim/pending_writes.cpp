@@ -1,0 +1,41 @@
+// Which failed writes may still take effect. It follows from the messages on the wire and from the drives,
+// and not from the manager's fence history.
+#include "protocol/group_record.h"
+#include "sim/damage_log.h"
+#include "target/recovery/replica_context.h"
+
+namespace twinblock::sim {
+
+bool DamageLog::is_write_pending(const BlockRange& block, const BlockRun& run) {
+  if (is_metadata_replaced()) return false;
+  const SegmentId& segment = block.segment;
+  const Epoch applied_epoch{run.applied_epoch};
+  const std::set<Epoch>& fence_epochs = context_.fence_repair_epochs[{segment.group_id, segment.volume_id}];
+  const pb::GroupRecord* previous = nullptr;
+  for (const auto& [epoch, record] : get_committed_records().at(segment.group_id)) {
+    const auto has_stayed_up = [&](const pb::Replica& replica) {
+      const pb::Replica* member = find_replica(*previous, replica.drive_uuid());
+      return member != nullptr && member->incarnation() == replica.incarnation() &&
+             !was_map_corrupted(replica.drive_uuid(), block);
+    };
+    const bool is_restart = record.phase() == pb::GROUP_PHASE_SERVING &&
+                            (previous == nullptr || previous->phase() != pb::GROUP_PHASE_SERVING ||
+                             std::ranges::none_of(record.replicas(), has_stayed_up));
+    previous = &record;
+    if (epoch < applied_epoch) continue;
+    const bool repairs_write = epoch == applied_epoch && std::ranges::all_of(record.replicas(), is_in_sync);
+    if (((is_restart || fence_epochs.contains(epoch)) && !repairs_write) ||
+        std::ranges::count(record.unrepaired_volume_ids(), to_integer(segment.volume_id)) > 0)
+      return false;
+    for (const pb::Replica& replica : record.replicas()) {
+      for (const auto& [target, disk] : find_disks(replica.drive_uuid())) {
+        if (get_creation_epoch(get_image(*disk).find_version(block).value_or(Version{})) > applied_epoch)
+          return false;
+      }
+    }
+  }
+  context_.count_event("check.R11");
+  return true;
+}
+
+}  // namespace twinblock::sim

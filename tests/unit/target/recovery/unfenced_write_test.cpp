@@ -1,0 +1,47 @@
+// R11: recovery keeps an unsettled version of a returning replica only if no fence has followed it.
+#include "unit/target/recovery/recovery_fixture.h"
+
+namespace twinblock::test {
+namespace {
+
+using testing::ElementsAre;
+
+// Target 0 leaves after epoch 1 with unsettled writes of 'x'. A partial write of block 1 follows.
+class UnfencedWriteTest : public RecoveryTest {
+ protected:
+  UnfencedWriteTest() {
+    const Version base_version = take_version();
+    write({0, 1}, make_write(0, base_version, 'a', 2));
+    write({0}, make_write(0, make_version(make_token(Epoch{1}, 9), 0), 'x', 2), false);
+    activate_epoch({{1}, {2, 2}});
+    write({1, 2}, make_write(1, {base_version.major, to_integer(make_token(Epoch{2}, 1))}, 'p'), false);
+    record.mutable_fence_history()->set_first_unfenced_epoch(1);
+  }
+  void record_fence(VolumeId volume_id) {
+    pb::VolumeFence& fence = *record.mutable_fence_history()->add_volumes();
+    fence.set_volume_id(to_integer(volume_id));
+    fence.set_first_unfenced_epoch(3);
+  }
+  void salvage_group() {
+    crash_target(1);
+    activate_epoch(
+        {{.target_index = 0, .complete_through_epoch = 1}, {.target_index = 2, .continuous_since_epoch = 2}},
+        pb::GROUP_PHASE_SALVAGING);
+    ASSERT_TRUE(wait_for_copy(0));
+  }
+};
+
+TEST_F(UnfencedWriteTest, SalvageKeepsItUnlessAPartialWriteHasFollowed) {
+  record_fence(kOtherVolumeId);
+  salvage_group();
+  EXPECT_THAT(read_blocks(0, {0, 1}), ElementsAre("x", "lost"));
+}
+
+TEST_F(UnfencedWriteTest, SalvageDoesNotKeepItAfterAFence) {
+  record_fence(kVolumeId);
+  salvage_group();
+  EXPECT_EQ(read_block(0, 0), "lost");
+}
+
+}  // namespace
+}  // namespace twinblock::test
