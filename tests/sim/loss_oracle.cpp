@@ -243,12 +243,9 @@ bool LossOracle::may_fail_write(const history::Operation& operation) const {
   if (block == nullptr) return false;
   const bool reads_block = operation.sector_mask != history::kAllSectors ||
                            operation.kind == history::OperationKind::kCompareAndWrite;
-  // The last in_sync replica may still run on a drive that cannot open again.
-  const bool may_await_salvage =
-      lost_groups_.contains(block->segment.group_id) && damage_.was_corrupted(*block);
   return may_be_refused(operation, block->segment.group_id) ||
-         (reads_block && (may_be_unreadable(*block) || may_await_salvage || may_await_repair(*block) ||
-                          torn_blocks_.contains(*block)));
+         (reads_block &&
+          (may_be_unreadable(*block) || may_await_repair(*block) || torn_blocks_.contains(*block)));
 }
 
 bool LossOracle::may_be_refused(const history::Operation& operation, GroupId group_id) const {
