@@ -2,7 +2,6 @@
 
 from drive_support import find_offset
 from frontend_support import connect_nbd
-from harness.known_issue import expect_defect, known_issue
 from harness.machine import wait_until
 from maintenance_support import list_replicas, start_with_one_group, wait_for_target_state
 from metadata_support import attempt_read
@@ -21,7 +20,6 @@ def drop_copied_blocks(cluster):
     )
 
 
-@known_issue("a group waits for an operator if the mirror of an evicted replica crashes before the handover")
 def test_group_serves_from_the_evicted_replica_and_its_successor(start_cluster, open_node):
     cluster, target_ids = start_with_one_group(start_cluster, targets=3, no_encrypt=True)
     server = cluster.serve("data", source_host=NODE_HOST)
@@ -50,6 +48,4 @@ def test_group_serves_from_the_evicted_replica_and_its_successor(start_cluster, 
     cluster.network.heal()
     cluster.start()
     cluster.wait_until_healthy()
-    assert block in (expected_block, "TIMEOUT")
-    with expect_defect():
-        assert block == expected_block
+    assert block == expected_block

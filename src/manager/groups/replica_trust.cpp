@@ -6,6 +6,7 @@
 #include "base/simulation_hooks.h"
 #include "io/commit_counters.h"
 #include "manager/groups/drive_space.h"
+#include "manager/groups/fence_history.h"
 #include "manager/groups/map_repair.h"
 #include "manager/groups/unreadable_blocks.h"
 #include "manager/groups/unrecorded_epochs.h"
@@ -119,6 +120,16 @@ bool is_automatic_salvage_running(const Group& group) {
                   (assignment.is_running() && !group.is_out_of_space(assignment) &&
                    assignment.copy.unprovable_epoch() != group.get_active().epoch());
          });
+}
+
+// R11: the salvage can keep the unsettled versions of the evicted replica. Only a successor that has held the
+// group before can have suspect blocks.
+bool can_skip_handover(const Group& group, const HandoverPair& pair) {
+  const pb::StoredAssignment& successor = *pair.successor->stored;
+  return pair.evicted->handover_epoch == group.get_active_epoch() &&
+         pair.evicted->drive->shard->supports_fence_history && !successor.was_in_sync() &&
+         successor.received_intervals().empty() &&
+         !has_fence_after(group, pair.evicted->stored->complete_through_epoch());
 }
 
 bool can_add_member(const Group& group, const Drive& drive) {
@@ -322,8 +333,8 @@ std::vector<const ReplicaAssignment*> find_automatic_salvage_sources(const Group
   if (is_map_repair(group.get_active())) return {};
   if (auto sources = find_map_repair_sources(group); !sources.empty()) return sources;
   if (const std::optional<HandoverPair> pair = find_handover_pair(group);
-      pair && is_handover_complete(group, *pair) && !needs_former_replica(group) &&
-      has_physical_space(*pair->evicted->drive, pair->successor->used_bytes))
+      pair && (is_handover_complete(group, *pair) || can_skip_handover(group, *pair)) &&
+      !needs_former_replica(group) && has_physical_space(*pair->evicted->drive, pair->successor->used_bytes))
     return {pair->evicted, pair->successor};
   // The in_sync replica may return while the salvage cannot continue.
   const auto returned = std::ranges::find_if(group.assignments, [&](const ReplicaAssignment& assignment) {

@@ -37,6 +37,7 @@ struct ReplicaAssignment {
   bool is_superfluous = false;
   bool has_displaced_member = false;  // It joined in place of another drive of its target.
   bool lacks_install_record = false;  // Of the epoch that was active at its last registration.
+  Epoch handover_epoch{};             // R9: the last in which it was evicted, and a handover was requested.
   // R5: the reachable incarnation, or 0, when a salvage was last requested. Empty if it was added later.
   std::optional<uint64_t> checked_incarnation;
 
@@ -50,9 +51,11 @@ struct ReplicaAssignment {
   bool has_lost_commits() const {
     return stored->is_rolled_back() || (replica != nullptr && replica->is_rolled_back());
   }
+  // The active record names it, and not only as a former replica that a merge reads (R11).
+  bool is_member() const { return replica != nullptr && !replica->is_former(); }
   // It has received every write of the active epoch, and can supply them in a merge.
   bool is_merge_source() const {
-    return replica != nullptr && !has_lost_commits() && (is_in_sync(*replica) || !stored->is_damaged());
+    return is_member() && !has_lost_commits() && (is_in_sync(*replica) || !stored->is_damaged());
   }
 };
 

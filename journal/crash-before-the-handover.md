@@ -1,0 +1,9 @@
+# A group waited if the mirror of an evicted replica crashed before the handover
+
+- **Found by:** The simulator, and a tester, which is a model, on real processes.
+- **Symptom:** The group stayed unavailable, although the evicted replica and its successor ran and together had every write.
+- **Cause:** The automatic salvage could not prove the evicted replica's unsettled blocks until the successor had copied them.
+- **Fix:** By R11 it can keep them if no fence has followed the eviction, so it then starts without the handover. It still waits after
+  such a fence, after a change of the leader, and if the successor had held the group before, because that one may have suspect blocks.
+- **Test:** `test_group_serves_from_the_evicted_replica_and_its_successor`.
+- **Cost:** If that salvage cannot prove a block, the returning mirror needs a witness or `cluster confirm-drives`.
