@@ -88,8 +88,8 @@ def test_restored_mirrors_without_witnesses_return_no_old_data(start_cluster, op
         assert result != OLD_BLOCK
 
 
-@known_issue("both members are restored without a witness, and the copy on a former replica is ignored")
-def test_write_that_only_a_former_replica_has_kept_is_not_replaced_by_old_data(start_cluster, open_node):
+def restore_members_after_resent_write(start_cluster):
+    """Returns the stopped cluster and its members. Only the former replica still has the write."""
     cluster, (former_id, mirror_id) = start_with_one_group(start_cluster, targets=3)
     handle = connect_nbd((server := cluster.serve("data", source_host="127.5.0.1")).get_uri())
     handle.pwrite(OLD_BLOCK, 0)
@@ -111,10 +111,14 @@ def test_write_that_only_a_former_replica_has_kept_is_not_replaced_by_old_data(s
     cluster.kill(*member_ids)
     for target_id in member_ids:
         restore_drive_image(cluster, target_id)
+    return cluster, member_ids
+
+
+def test_write_that_only_a_former_replica_has_kept_is_not_replaced_by_old_data(start_cluster, open_node):
+    cluster, _ = restore_members_after_resent_write(start_cluster)
     cluster.start()
-    result = attempt_read(open_node("reader"))
-    with expect_defect():
-        assert result != OLD_BLOCK
+    cluster.wait_until_healthy()
+    assert attempt_read(open_node("reader")) == NEW_BLOCK
 
 
 def test_truthful_confirmation_after_a_zeroed_commit_returns_no_old_data(start_cluster, open_node):

@@ -45,7 +45,7 @@ class EpochPlanner {
       if (group.volumes.contains(VolumeId{id})) record_.add_unrepaired_volume_ids(id);
     }
     for (const pb::Replica& replica : group.get_active().replicas()) {
-      current_assignments_.push_back(group.find_assignment(replica.drive_uuid()));
+      if (!replica.is_former()) current_assignments_.push_back(group.find_assignment(replica.drive_uuid()));
     }
     for (const ReplicaAssignment& assignment : group.assignments) ranked_assignments_.push_back(&assignment);
     std::ranges::sort(ranked_assignments_, std::greater(), [](const ReplicaAssignment* assignment) {
@@ -226,6 +226,31 @@ class EpochPlanner {
       replica.set_has_damaged_map(
           assignment.stored->is_damaged() ||
           (assignment.replica->has_damaged_map() && !assignment.stored->is_copy_complete()));
+    }
+    add_former_sources();
+  }
+
+  // R11: the members may all be images from before a resent write that had already reached a former replica.
+  // One that has left a merge does not return to it, so that it cannot restart the merge for ever.
+  void add_former_sources() {
+    pb::FenceHistory history = get_fence_history(group_);
+    if (history.first_unfenced_epoch() == 0 ||
+        !std::ranges::all_of(record_.replicas(), &pb::Replica::is_unproven) ||
+        !std::ranges::all_of(members_, &Shard::supports_fence_history, &Drive::shard))
+      return;
+    for (const ReplicaAssignment* assignment : ranked_assignments_) {
+      Drive& drive = *assignment->drive;
+      const bool is_source =
+          assignment->replica == nullptr ? group_.acknowledges_writes() : assignment->replica->is_former();
+      if (!is_source || assignment->stored->is_damaged() || drive.availability < Availability::kQuarantined ||
+          !can_add(drive))
+        continue;
+      pb::Replica* replica = add_replica(drive, pb::REPLICA_STATE_SYNCING);
+      if (replica == nullptr) continue;
+      replica->set_is_former(true);
+      replica->set_has_unknown_tail(true);
+      replica->set_is_unproven(true);
+      *record_.mutable_fence_history() = history;
     }
   }
 

@@ -163,7 +163,8 @@ void update_history(const Group& group, const pb::GroupRecord& next, const Repli
   // A syncing replica that has restarted keeps its join epoch only for the merge.
   stored.set_is_rejoin_due(is_merge && assignment.replica != nullptr && !is_in_sync(*assignment.replica) &&
                            !stays_in_sync && (stored.is_rejoin_due() || !assignment.is_running()));
-  if (next_replica != nullptr && next_replica->is_rolled_back()) stored.set_is_rejoin_due(true);
+  if (next_replica != nullptr && (next_replica->is_rolled_back() || next_replica->is_former()))
+    stored.set_is_rejoin_due(true);
   stored.set_is_copy_complete(false);
   stored.set_has_unique_content(false);
   stored.set_is_rolled_back(false);

@@ -100,8 +100,10 @@ bool are_merge_sources_complete(const Group& group) {
   }
   const bool is_any_tail_unknown = std::ranges::any_of(
       group.assignments, [&](const ReplicaAssignment& member) { return has_unknown_tail(group, member); });
-  const int required_count =
-      is_rule_enabled(ProtocolRule::kE6AllMembers) ? group.get_active().replicas_size() : 2;
+  const ptrdiff_t required_count =
+      is_rule_enabled(ProtocolRule::kE6AllMembers)
+          ? std::ranges::count_if(group.assignments, &ReplicaAssignment::is_member)
+          : 2;
   return has_proven_source || (source_count >= required_count && !do_nodes_contradict_all_members(group) &&
                                (has_known_tail || !is_any_tail_unknown));
 }
@@ -166,7 +168,7 @@ bool is_proven(const Group& group, const ReplicaAssignment& assignment) {
 }
 
 bool has_unknown_tail(const Group& group, const ReplicaAssignment& assignment) {
-  return assignment.replica != nullptr &&
+  return assignment.is_member() &&
          (get_missing_member_proof(group, assignment) == pb::WAIT_CAUSE_UNKNOWN_TAIL ||
           may_be_clone(group, assignment));
 }

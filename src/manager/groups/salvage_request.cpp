@@ -27,7 +27,7 @@ bool may_return(const Drive& drive) {
 bool is_awaited_source(const Group& group, const ReplicaAssignment& assignment) {
   if (group.is_eligible(assignment) || is_complete_former_replica(group, assignment))
     return may_return(*assignment.drive) || assignment.stored->is_damaged();
-  if (assignment.replica != nullptr) return !assignment.has_lost_commits();
+  if (assignment.is_member()) return !assignment.has_lost_commits();
   // The command that began this salvage has given up the drives that it omits.
   if (group.get_active().phase() == pb::GROUP_PHASE_SALVAGING && !group.get_active().is_automatic_salvage())
     return false;

@@ -27,8 +27,7 @@ void set_final_epoch(pb::EpochInterval& interval, uint32_t epoch) {
 
 uint32_t find_continuous_since_epoch(const Group& group, const ReplicaAssignment& assignment,
                                      uint32_t complete_through_epoch, uint32_t salvage_epoch) {
-  if (assignment.replica != nullptr)
-    return get_continuous_since_epoch(group.get_active(), *assignment.replica);
+  if (assignment.is_member()) return get_continuous_since_epoch(group.get_active(), *assignment.replica);
   // A salvage neither acknowledges nor drops a write, so a source that it has omitted has missed nothing.
   for (const pb::ReceivedInterval& interval : assignment.stored->received_intervals()) {
     if (interval.ends_at_salvage() &&
@@ -104,7 +103,7 @@ void update_received_intervals(const Group& group, const pb::GroupRecord& next,
   if (is_map_repair(next) && group.is_served_alone() && stored.complete_through_epoch() + 1 == active_epoch)
     add_interval(stored, active_epoch, next, stored.complete_incarnation());
   // A damaged map hides only its suspect blocks, and stops all writes until the rejoin.
-  if (assignment.replica == nullptr) return;
+  if (!assignment.is_member()) return;
   const pb::Replica* next_replica = find_replica(next, stored.drive_uuid());
   if (!will_salvage && next_replica != nullptr &&
       next_replica->join_epoch() == assignment.replica->join_epoch())

@@ -6,6 +6,7 @@
 #include "io/task_scope.h"
 #include "protocol/group_record.h"
 #include "target/recovery/damaged_blocks.h"
+#include "target/recovery/pending_writes.h"
 #include "target/recovery/run_cursor.h"
 
 namespace twinblock {
@@ -29,8 +30,15 @@ struct ListDifference {
 
 // In a merge, a syncing source supplies only what it has received since it joined. Its older blocks may be
 // stale or fenced.
+bool can_supply_run(const pb::GroupRecord& group, const pb::Replica& replica, VolumeId volume_id,
+                    const BlockRun& run, const BlockRun& local) {
+  if (local.has_flag(kRunSuspect)) return can_replace_suspect_blocks(replica);
+  if (replica.is_former()) return may_take_effect(group, volume_id, run, local);
+  return is_in_sync(replica) || run.applied_epoch >= replica.join_epoch();
+}
+
 ListDifference find_differences(const BlockRange& range, RunSpan local_runs, RunSpan source_runs,
-                                const pb::Replica& source_replica) {
+                                const pb::GroupRecord& group, int source_index) {
   ListDifference difference;
   RunCursor local_cursor(local_runs);
   RunCursor source_cursor(source_runs);
@@ -40,8 +48,7 @@ ListDifference find_differences(const BlockRange& range, RunSpan local_runs, Run
     const BlockRun source = source_cursor.get_run(block, local.get_end_block());
     local.block_count = source.block_count;
     block = source.get_end_block();
-    if ((!is_in_sync(source_replica) && source.applied_epoch < source_replica.join_epoch()) ||
-        (local.has_flag(kRunSuspect) && !can_replace_suspect_blocks(source_replica))) {
+    if (!can_supply_run(group, group.replicas(source_index), range.segment.volume_id, source, local)) {
       is_transfer_open = false;
       continue;
     }
@@ -246,8 +253,8 @@ Task<Status> ReplicaCopy::compare_lists(ReplicaContext& context, int source_inde
   const auto source = co_await context.read_source(source_index, window, ReadMode::kMetadata);
   if (!source.is_ok()) co_return source.get_status();
   window.block_count = source->covered_block_count;
-  ListDifference difference = find_differences(window, to_span(local.runs), to_span(source->runs),
-                                               context.group.replicas(source_index));
+  ListDifference difference =
+      find_differences(window, to_span(local.runs), to_span(source->runs), context.group, source_index);
 
   TWINBLOCK_CO_RETURN_IF_ERROR(co_await context.store_dataless_runs(range.segment, difference.dataless_runs));
   for (RunList& runs : difference.transfers) {

@@ -43,5 +43,23 @@ TEST_F(UnfencedWriteTest, SalvageDoesNotKeepItAfterAFence) {
   EXPECT_EQ(read_block(0, 0), "lost");
 }
 
+TEST_F(UnfencedWriteTest, MergeTakesItFromAFormerReplicaOnlyBeforeAFence) {
+  copy_replica(2);
+  const auto merge_group = [this] {
+    activate_epoch(
+        {{.target_index = 1, .is_unproven = true},
+         {.target_index = 2, .is_unproven = true},
+         {.target_index = 0, .join_epoch = record.epoch() + 1, .has_unknown_tail = true, .is_former = true}},
+        pb::GROUP_PHASE_MERGING);
+    EXPECT_TRUE(wait_for_copy(1) && wait_for_copy(2));
+  };
+  record_fence(kVolumeId);
+  merge_group();
+  EXPECT_THAT(read_blocks(1, {0, 1}), ElementsAre("a", "p"));
+  record.mutable_fence_history()->clear_volumes();
+  merge_group();
+  for (const int index : {1, 2}) EXPECT_THAT(read_blocks(index, {0, 1}), ElementsAre("x", "p"));
+}
+
 }  // namespace
 }  // namespace twinblock::test

@@ -1,0 +1,15 @@
+# Restored members returned old data although a former replica had the write
+
+- **Found by:** The simulator, whose injector then withdrew the case, and a tester, which is a model, on real processes.
+- **Symptom:** A write reached one replica, which crashed. Its resend was acknowledged by the two new members. Both were restored from
+  images without a witness, and reads returned the old block although the former replica had returned.
+- **Cause:** The merge read only the members. Their drives equal those of a power loss before the resend.
+- **Fix:** A merge in which no member has a proof also reads the reachable former replicas, and takes the unsettled versions that R11
+  allows. That is right in both histories, so a power loss still needs no operator.
+- **Rejected:** Listing those blocks as torn. Hosts that lose power a moment apart leave the same state, and would then need an operator.
+- **Not covered:** A former replica that returns after the merge has begun, and a write that a fence or detach has followed. They remain
+  part of the case in which every copy is restored and no witness survives. The injector cannot know in advance whether the former
+  replica will be present, so it still withdraws the case. It does check the new merges for revived writes.
+- **Tests:** `test_write_that_only_a_former_replica_has_kept_is_not_replaced_by_old_data` and
+  `UnfencedWriteTest.MergeTakesItFromAFormerReplicaOnlyBeforeAFence`.
+- **Cost:** Such a merge also scans the metadata of each former replica. One optional field.
