@@ -489,6 +489,7 @@ void Replica::forget_repairs() {
 }
 
 Task<> Replica::run_repair(pb::RepairRequest request) {
+  retained_blocks_.record_fence(VolumeId{request.volume_id()});
   const VolumeId volume_id{request.volume_id()};
   co_await service_->reverter.revert_volume(volume_id, [this, volume_id] {
     const VolumeEntry* volume = shard_.volumes.find_volume(volume_id);

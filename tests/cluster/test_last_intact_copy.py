@@ -87,13 +87,28 @@ def test_damaged_half_write_that_was_read_is_undone_only_by_an_operator(start_cl
     wait_until(lambda: read_block(reader, 0) == OLD_BLOCK, "the block of the mirror")
 
 
-@known_issue("a rejoin drops the unacknowledged write that has replaced the last intact copy")
 def test_half_write_over_the_last_intact_copy_leaves_a_readable_block(start_cluster):
     cluster = start_with_half_write(start_cluster, "target-2", "target-1")
     flip_block_bit(cluster, "target-1", OLD_BLOCK)
+    assert read_after_rejoin(cluster) in (OLD_BLOCK, NEW_BLOCK)
+
+
+@known_issue("a fenced write has replaced the last intact copy of a block")
+def test_fenced_write_over_the_last_intact_copy_leaves_the_old_block(start_cluster):
+    cluster = start_cluster(targets=2)
+    with open_volume(cluster, cluster.create_volume("data")) as handle:
+        handle.pwrite(OLD_BLOCK, 0)
+    server = write_to_one_mirror(cluster, "target-2", "target-1", NEW_BLOCK)
+    cluster.kill("target-2")
+    assert server.terminate() == 0
+    cluster.network.allow_new_connections()
+    with open_volume(cluster, "data") as handle:
+        assert read_block(handle, 0) == OLD_BLOCK
+    flip_block_bit(cluster, "target-1", OLD_BLOCK)
     block = read_after_rejoin(cluster)
+    assert block != NEW_BLOCK
     with expect_defect():
-        assert block in (OLD_BLOCK, NEW_BLOCK)
+        assert block == OLD_BLOCK
 
 
 def get_group(cluster):

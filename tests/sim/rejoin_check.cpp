@@ -28,6 +28,7 @@ RejoinCheck::Rejoin RejoinCheck::describe_rejoin(const pb::GroupRecord& record, 
 }
 
 bool RejoinCheck::must_keep_block(const pb::Replica& replica, const BlockPair& pair) {
+  if (pair.intact.version > pair.damaged.version) return damage_.is_write_pending(pair.block, pair.intact);
   // The damaged write has missed the replica in an epoch in which that was in_sync, and which is recent
   // enough for the manager to know.
   if (pair.intact.version >= pair.damaged.version || !pair.damaged.has_flag(kRunUnsettled)) return false;

@@ -458,6 +458,7 @@ class EpochPlanner {
     for (pb::Replica& replica : *record_.mutable_replicas()) {
       const ReplicaAssignment* assignment = group_.find_assignment(replica.drive_uuid());
       if (is_in_sync(replica) || assignment == nullptr || assignment->has_lost_commits()) continue;
+      *record_.mutable_fence_history() = get_fence_history(group_);
       replica.set_last_in_sync_epoch(group_.is_eligible(*assignment)
                                          ? group_.get_active().epoch()
                                          : assignment->stored->complete_through_epoch());

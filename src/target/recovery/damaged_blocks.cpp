@@ -8,6 +8,7 @@
 
 #include "base/simulation_hooks.h"
 #include "protocol/group_record.h"
+#include "target/recovery/pending_writes.h"
 #include "target/recovery/run_cursor.h"
 
 namespace twinblock {
@@ -216,6 +217,21 @@ Task<Result<bool>> keep_former_content(ReplicaContext& context, BlockRange block
   co_return true;
 }
 
+// R11: returns the write that has replaced this replica's copy of `damaged`, if its rejoin need not drop it.
+std::optional<RetainedBlock> find_unfenced_overwrite(const ReplicaContext& context, const BlockRange& block,
+                                                     const BlockStates& states, const BlockRun& damaged) {
+  const std::optional<RetainedBlock> retained = context.retained_blocks.find_block(block);
+  const VolumeId volume_id = block.segment.volume_id;
+  if (!retained || is_in_sync(context.get_own_replica()) || damaged.has_flag(kRunTorn) ||
+      context.retained_blocks.is_fenced(volume_id))
+    return std::nullopt;
+  const BlockRun& run = retained->run;
+  const auto may_replace = [&](const BlockRun& state) {
+    return may_take_effect(context.group, volume_id, run, state);
+  };
+  return run.version > damaged.version && std::ranges::all_of(states, may_replace) ? retained : std::nullopt;
+}
+
 // For a block of which this replica has a lower version, and no replica an intact copy.
 Task<Status> record_damaged_version(ReplicaContext& context, int source_index, BlockRange block,
                                     const BlockStates& states) {
@@ -407,7 +423,10 @@ Task<Status> copy_damaged_block(ReplicaContext& context, int source_index, Block
       co_return co_await record_omitted_block(context, block.segment, damaged);
     }
     if (!is_repaired.is_ok()) co_return is_repaired.get_status();
-    if (!*is_repaired) {
+    if (const auto overwrite =
+            *is_repaired ? std::nullopt : find_unfenced_overwrite(context, block, *states, damaged)) {
+      TWINBLOCK_CO_RETURN_IF_ERROR(co_await context.restore_block(block.segment, *overwrite));
+    } else if (!*is_repaired) {
       if (is_newer(damaged, local))
         co_return co_await record_damaged_version(context, source_index, block, *states);
       context.report_unreadable_block(block.segment, local);

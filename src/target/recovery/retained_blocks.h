@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "store/block_store.h"
 
@@ -20,6 +21,11 @@ class RetainedBlocks {
   // Empty if there is none. Valid until the next change.
   ByteSpan find_intact_copy(const SegmentId& segment, const BlockRun& damaged) const;
   std::optional<RetainedBlock> find_block(const BlockRange& block) const;
+  // R11: the fence history in a group record lacks the fences of its own epoch.
+  void record_fence(VolumeId volume_id) {
+    if (!blocks_.empty() || !discards_.empty()) fenced_volume_ids_.insert(volume_id);
+  }
+  bool is_fenced(VolumeId volume_id) const { return fenced_volume_ids_.contains(volume_id); }
   void clear() { *this = {}; }
 
  private:
@@ -27,6 +33,7 @@ class RetainedBlocks {
 
   std::map<BlockRange, RunBuffer> blocks_;
   std::vector<std::pair<SegmentId, BlockRun>> discards_;
+  std::set<VolumeId> fenced_volume_ids_;
 };
 
 }  // namespace twinblock
