@@ -88,6 +88,29 @@ def test_restored_mirrors_without_witnesses_return_no_old_data(start_cluster, op
         assert result != OLD_BLOCK
 
 
+@known_issue(
+    "a restored mirror without a witness disproves a write that is corrupt in the other's last commit",
+    is_strict=False,
+)
+def test_restored_mirror_beside_a_corrupt_last_commit_returns_no_old_data(start_cluster, open_node):
+    """The write must still be the last log record at the power loss."""
+    cluster, (corrupt_id, restored_id) = start_with_one_group(start_cluster, targets=2)
+    handle = connect_nbd((server := cluster.serve("data")).get_uri())
+    cluster.kill("manager-1")
+    save_drive_image(cluster, restored_id)
+    handle.pwrite(NEW_BLOCK, 0)
+    cluster.kill(corrupt_id, restored_id)
+    server.kill()
+    path = cluster.get_drive_path(corrupt_id)
+    flip_bit(path, find_offset(path, NEW_BLOCK) + 100)
+    restore_drive_image(cluster, restored_id)
+    cluster.erase_commit_counters()
+    cluster.start()
+    result = attempt_read(open_node("reader"))
+    with expect_defect():
+        assert result != OLD_BLOCK
+
+
 def restore_members_after_resent_write(start_cluster):
     """Returns the stopped cluster and its members. Only the former replica still has the write."""
     cluster, (former_id, mirror_id) = start_with_one_group(start_cluster, targets=3)
@@ -119,6 +142,20 @@ def test_write_that_only_a_former_replica_has_kept_is_not_replaced_by_old_data(s
     cluster.start()
     cluster.wait_until_healthy()
     assert attempt_read(open_node("reader")) == NEW_BLOCK
+
+
+@known_issue("restored members serve old data if the former replica with the write returns after their merge")
+def test_write_of_a_former_replica_that_returns_late_is_not_replaced_by_old_data(start_cluster, open_node):
+    cluster, member_ids = restore_members_after_resent_write(start_cluster)
+    start_processes(cluster, "manager-1", *member_ids)
+    wait_for_running_targets(cluster, 2)
+    cluster.run("cluster", "confirm-metadata", check=False)
+    cluster.wait_until_healthy()
+    cluster.start()
+    wait_for_running_targets(cluster, 3)
+    result = attempt_read(open_node("reader"))
+    with expect_defect():
+        assert result != OLD_BLOCK
 
 
 def test_truthful_confirmation_after_a_zeroed_commit_returns_no_old_data(start_cluster, open_node):
