@@ -84,6 +84,8 @@ def test_damaged_half_write_that_was_read_is_undone_only_by_an_operator(start_cl
     flip_block_bit(cluster, "target-1", NEW_BLOCK)
     assert read_after_rejoin(cluster) is None
     cluster.run("cluster", "confirm-drives", accept_torn_blocks=True)
+    # The first attachment has seen the undone write, and may refuse the group (C5).
+    reader = connect_nbd(cluster.serve("data", mode="read-only").get_uri())
     wait_until(lambda: read_block(reader, 0) == OLD_BLOCK, "the block of the mirror")
 
 

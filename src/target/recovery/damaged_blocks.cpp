@@ -165,18 +165,16 @@ int select_copy_source(const pb::GroupRecord& group, const BlockStates& states, 
   return source_index;
 }
 
-// Returns the replica that has held `damaged` since `last_epoch` or earlier, unless any has settled it.
+// Returns a replica that has held `damaged` since `last_epoch` or earlier.
 std::optional<int> find_half_write_holder(const BlockStates& states, const BlockRun& damaged,
                                           uint32_t last_epoch) {
-  std::optional<int> holder_index;
   for (int index = 0; index < std::ssize(states); ++index) {
     const BlockRun& state = states[index];
-    if (state.has_flag(kRunSuspect) || state.version != damaged.version) continue;
-    if (!state.has_flag(kRunUnsettled)) return std::nullopt;
-    if (state.flags == (kRunDamaged | kRunUnsettled) && state.applied_epoch <= last_epoch)
-      holder_index = index;
+    if (state.version == damaged.version && state.flags == (kRunDamaged | kRunUnsettled) &&
+        state.applied_epoch <= last_epoch)
+      return index;
   }
-  return holder_index;
+  return std::nullopt;
 }
 
 // Returns the last epoch that may have acknowledged or read `damaged`. See RevealedBlocks.
@@ -200,8 +198,14 @@ Task<Result<bool>> keep_former_content(ReplicaContext& context, BlockRange block
                                        BlockRun damaged) {
   const pb::Replica& replica = context.get_own_replica();
   const uint32_t last_epoch = replica.last_in_sync_epoch();
-  const std::optional<int> holder_index = find_half_write_holder(states, damaged, last_epoch);
-  if (last_epoch == 0 || !holder_index) co_return false;
+  const auto has_state = [&](uint32_t flags) {
+    return std::ranges::any_of(states, [&](const BlockRun& state) {
+      return state.version == damaged.version && state.flags == flags;
+    });
+  };
+  if (get_creation_epoch(damaged.version) > Epoch{last_epoch} || !has_state(kRunDamaged | kRunUnsettled) ||
+      has_state(kRunDamaged) || has_state(0))
+    co_return false;
   const BlockRun& local = states[context.replica_index];
   if ((local.flags & (kRunSuspect | kRunDamaged | kRunLost)) != 0 || local.applied_epoch > last_epoch) {
     const std::optional<RetainedBlock> retained = context.retained_blocks.find_block(block);
@@ -209,11 +213,17 @@ Task<Result<bool>> keep_former_content(ReplicaContext& context, BlockRange block
       co_return false;
     TWINBLOCK_CO_RETURN_IF_ERROR(co_await context.restore_block(block.segment, *retained));
   }
-  const Result<Epoch> reveal_epoch = co_await fetch_last_reveal_epoch(context, *holder_index, block, damaged);
-  if (!reveal_epoch.is_ok()) co_return reveal_epoch.get_status();
   context.has_unique_content = true;
-  if (replica.complete_through_epoch() == 0 || *reveal_epoch > Epoch{states[*holder_index].applied_epoch})
-    TWINBLOCK_CO_RETURN_IF_ERROR(co_await store_without_data(context, block.segment, damaged));
+  if (const std::optional<int> index = find_half_write_holder(states, damaged, last_epoch);
+      index && replica.complete_through_epoch() != 0) {
+    const Result<Epoch> reveal_epoch = co_await fetch_last_reveal_epoch(context, *index, block, damaged);
+    if (!reveal_epoch.is_ok()) co_return reveal_epoch.get_status();
+    if (*reveal_epoch <= Epoch{states[*index].applied_epoch}) co_return true;
+  }
+  TWINBLOCK_CO_RETURN_IF_ERROR(co_await store_without_data(context, block.segment, damaged));
+  // The manager must know of it when the copy completes, or it would offer no way to accept it.
+  damaged.flags |= kRunTorn;
+  context.report_unreadable_block(block.segment, damaged);
   co_return true;
 }
 

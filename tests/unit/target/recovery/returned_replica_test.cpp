@@ -65,6 +65,16 @@ TEST_F(MissedWriteTest, RestartedHolderMayHaveServedTheWrite) {
   EXPECT_THAT(read_blocks(1, {0, 1}), ElementsAre("torn", "torn"));
 }
 
+TEST_F(MissedWriteTest, MirrorKeepsItsContentIfOnlyCopiesOfTheVersionRemain) {
+  corrupt_blocks(0, 'h');
+  activate_epoch({{0}, {2, 2}});
+  copy_replica(2);
+  activate_epoch({{2}, {0, 3}});
+  copy_replica(0);
+  rejoin_mirror();
+  EXPECT_THAT(read_blocks(1, {0, 1}), ElementsAre("torn", "torn"));
+}
+
 TEST_F(MissedWriteTest, MirrorWithoutAWitnessKeepsItsContentForAnOperator) {
   activate_epoch({{0}});
   rejoin_mirror(0);
