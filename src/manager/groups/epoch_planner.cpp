@@ -157,12 +157,18 @@ class EpochPlanner {
     return assignments;
   }
 
-  // A replica without space for the merge does not delay the others. It rejoins as syncing.
+  // A replica without space for the merge does not delay the others. It rejoins as syncing. If all lack
+  // the space, each omits data and completes, and a rejoin could drop the only intact copy of a block.
   bool is_merge_incomplete() const {
+    const bool are_all_full =
+        std::ranges::all_of(current_assignments_, [&](const ReplicaAssignment* assignment) {
+          return !is_in_sync(*assignment->replica) ||
+                 assignment->copy.out_of_space_epoch() == group_.get_active().epoch();
+        });
     return group_.get_active().phase() == pb::GROUP_PHASE_MERGING &&
            std::ranges::any_of(current_assignments_, [&](const ReplicaAssignment* assignment) {
              return is_in_sync(*assignment->replica) && !assignment->stored->is_copy_complete() &&
-                    !group_.is_out_of_space(*assignment);
+                    (are_all_full || !group_.is_out_of_space(*assignment));
            });
   }
 
