@@ -4,6 +4,7 @@
 
 #include "protocol/group_record.h"
 #include "sim/loss_oracle.h"
+#include "target/recovery/replica_context.h"
 
 namespace twinblock::sim {
 namespace {
@@ -64,10 +65,15 @@ bool LossOracle::can_salvage(const SalvageSources& sources, const BlockRange& bl
     const DriveImage& image = damage_.get_image(*disk);
     return image.find_version(block) && !image.runs.at(block).has_flag(kRunUnsettled);
   };
+  // R5: a resend from an earlier epoch may have replaced a higher version that a rejoin had made suspect.
+  const auto is_pending_original = [&](const BlockRun& run) {
+    return get_creation_epoch(run.version) == Epoch{run.applied_epoch} &&
+           damage_.is_write_pending(block, run);
+  };
   return std::ranges::any_of(sources.former_disks, [&](const auto& entry) {
     const DriveImage& image = damage_.get_image(*entry.first);
     return image.is_intact(block) && image.find_version(block) == highest_version &&
-           (is_intact_and_settled(image, block) || damage_.is_write_pending(block, image.runs.at(block))) &&
+           (is_intact_and_settled(image, block) || is_pending_original(image.runs.at(block))) &&
            std::ranges::all_of(entry.second, shows_received_writes);
   });
 }
