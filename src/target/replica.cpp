@@ -27,7 +27,7 @@ bool is_own_replica_in_sync(const ReplicaContext& context) { return is_in_sync(c
 
 // E6 and R7: the manager expects this replica to supply every write that another may have lost.
 bool does_merge_rely_on_own_map(const ReplicaContext& context) {
-  return !context.get_own_replica().has_damaged_map() &&
+  return context.group.phase() == pb::GROUP_PHASE_MERGING && !context.get_own_replica().has_damaged_map() &&
          std::ranges::any_of(context.group.replicas(), [](const pb::Replica& replica) {
            return has_unknown_tail(replica) || replica.is_unproven();
          });

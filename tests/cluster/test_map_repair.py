@@ -3,7 +3,8 @@
 import pytest
 
 from drive_support import flip_bit, get_checkpoint_offset, get_map_page_offset, read_block
-from frontend_support import run_program
+from frontend_support import connect_nbd, run_program
+from harness.known_issue import expect_defect, known_issue
 from harness.machine import TWINBLOCK, wait_until
 from harness.releases import RELEASE_DIRECTORIES
 from maintenance_support import (
@@ -16,7 +17,7 @@ from maintenance_support import (
     start_with_one_group,
     wait_for_problem,
 )
-from metadata_support import start_processes
+from metadata_support import restore_drive_image, save_drive_image, start_processes
 from operations_support import assert_refused, edit_config, get_problems
 from recovery_support import (
     BLOCK_SIZE,
@@ -88,8 +89,7 @@ def test_last_copy_waits_for_the_stopped_mirror(start_cluster, targets, is_lost)
         check_volume(cluster, "data", VOLUME_BYTES)
 
 
-@pytest.mark.parametrize("is_merged", [False, True], ids=["found_in_turn", "found_in_merge"])
-def test_stopped_replica_restores_the_page_that_both_mirrors_have_lost(start_cluster, is_merged):
+def lose_page_on_both_mirrors(start_cluster, is_merged):
     cluster, (stopped_id, *damaged_ids) = start_with_stored_maps(start_cluster, targets=3, copies=3)
     cluster.run("target", "stop", stopped_id)
     if is_merged:
@@ -110,7 +110,22 @@ def test_stopped_replica_restores_the_page_that_both_mirrors_have_lost(start_clu
     wait_until(is_damage_reported, "the report of the damage")
     start_targets(cluster, stopped_id)
     cluster.wait_until_healthy()
-    check_volume(cluster, "data", VOLUME_BYTES)
+    return cluster
+
+
+def test_stopped_replica_restores_the_page_that_both_mirrors_have_lost(start_cluster):
+    check_volume(lose_page_on_both_mirrors(start_cluster, is_merged=False), "data", VOLUME_BYTES)
+
+
+@known_issue(
+    "a page digest is ignored if a merge finds the damage and an earlier merge's witness has expired"
+)
+def test_stopped_replica_restores_the_page_that_merging_mirrors_have_lost(start_cluster):
+    with open_volume(lose_page_on_both_mirrors(start_cluster, is_merged=True), "data") as handle:
+        assert read_block(handle, LAST_BLOCK) == make_block("data", LAST_BLOCK)
+        block = read_block(handle, 0)
+    with expect_defect():
+        assert block == make_block("data", 0)
 
 
 def write_until_checkpoint(handle, drive_path):
@@ -138,6 +153,28 @@ def test_stopped_replica_does_not_restore_a_page_that_has_changed(start_cluster)
     cluster.start()
     cluster.wait_until_healthy()
     check_that_only_the_page_is_lost(cluster)
+
+
+def test_digest_of_a_restored_page_proves_nothing(start_cluster):
+    cluster, (stopped_id, restored_id, mirror_id) = start_with_stored_maps(start_cluster, targets=3, copies=3)
+    cluster.run("target", "stop", stopped_id)
+    handle = connect_nbd((server := cluster.serve("data")).get_uri())
+    cluster.kill("manager-1")
+    save_drive_image(cluster, restored_id)
+    handle.pwrite(make_block("new", 0), 0)
+    for _ in range(2):
+        write_until_checkpoint(handle, cluster.get_drive_path(mirror_id))
+    server.kill()
+    cluster.kill(restored_id, mirror_id)
+    restore_drive_image(cluster, restored_id)
+    cluster.erase_commit_counters()
+    for target_id in (restored_id, mirror_id):
+        damage_map_page(cluster, target_id, 0)
+    cluster.start()
+    wait_for_problem(cluster, wait_cause="unproven_replica")
+    cluster.run("cluster", "confirm-drives")
+    cluster.wait_until_healthy()
+    assert read_block(connect_nbd(cluster.serve("data", mode="read-only").get_uri()), 0) is None
 
 
 @pytest.mark.skipif(

@@ -570,6 +570,7 @@ class EpochPlanner {
                                   assignment.replica->has_damaged_map();
     replica->set_has_damaged_map(record_.is_automatic_salvage() &&
                                  (continues_repair || &assignment == find_damaged_last_copy(group_)));
+    replica->set_is_unproven(replica->has_damaged_map() && may_have_outdated_pages(group_, assignment));
   }
 
   const Group& group_;

@@ -7,6 +7,7 @@
 #include "manager/groups/salvage_request.h"
 #include "manager/groups/salvage_sources.h"
 #include "manager/health/drive_witnesses.h"
+#include "manager/metadata/target_list.h"
 #include "protocol/salvage_record.h"
 
 namespace twinblock::manager {
@@ -55,6 +56,13 @@ const ReplicaAssignment* find_damaged_last_copy(const Group& group) {
                              is_witnessed(*copy.drive, get_serving_incarnation(group, copy)) &&
                              was_other_drive_complete(group, copy.drive->get_uuid());
   return is_repair_due ? &copy : nullptr;
+}
+
+bool may_have_outdated_pages(const Group& group, const ReplicaAssignment& copy) {
+  return std::ranges::any_of(group.get_active().recent_merge_sources(), [&](const pb::MergeSource& source) {
+    return source.drive_checksum() == compute_drive_checksum(copy.drive->get_uuid()) &&
+           source.damaged_commit_sequence() != 0 && !is_witnessed(*copy.drive, source.incarnation());
+  });
 }
 
 std::vector<const ReplicaAssignment*> find_map_repair_sources(const Group& group) {

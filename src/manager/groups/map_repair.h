@@ -15,6 +15,8 @@ void protect_suspect_blocks(const Group& group, pb::GroupRecord& next);
 bool may_all_lack_page(const Group& group);
 // Returns the replica that awaits the repair, or null.
 const ReplicaAssignment* find_damaged_last_copy(const Group& group);
+// It has merged with a damaged map and without a witness, so its lost pages may predate acknowledged writes.
+bool may_have_outdated_pages(const Group& group, const ReplicaAssignment& copy);
 // That replica first. Empty while a drive that may prove a block is absent.
 std::vector<const ReplicaAssignment*> find_map_repair_sources(const Group& group);
 // The active repair runs on a release that stops at the first block which no source proves. A salvage that

@@ -273,7 +273,8 @@ Task<Result<uint32_t>> salvage_window(ReplicaContext& context, BlockRange window
     lists[index] = std::move(*list);
   }
   Result<std::vector<PageSource>> page_sources = std::vector<PageSource>();
-  if (context.get_own_replica().has_damaged_map())
+  // The pages of an unproven replica may predate a write that it has lost.
+  if (context.get_own_replica().has_damaged_map() && !context.get_own_replica().is_unproven())
     page_sources =
         co_await find_page_sources(context, window.segment, to_span(lists[context.replica_index].runs));
   if (!page_sources.is_ok()) co_return page_sources.get_status();
