@@ -52,7 +52,7 @@ void ExportSession::update_peer_kind() {
   const bool is_inspected = peer_process_->update_kind();
   PeerKind kind = peer_process_->get_kind();
   // A socket that outlives its process has passed to another.
-  if (!is_inspected && process_id_ != 0 && export_->client_processes_.has_exited(process_id_) &&
+  if (!is_inspected && (process_id_ == 0 || export_->client_processes_.has_exited(process_id_)) &&
       !transport_.has_client_hung_up()) {
     kind = PeerKind::kUnknown;
     peer_process_.reset();

@@ -79,7 +79,8 @@ std::optional<PeerKind> find_kind_by_name(int process_id) {
   std::error_code error;
   const auto found = kKindsByProgram.find(read_program_name(process_id, error));
   if (error == std::errc::no_such_file_or_directory) return PeerKind::kExited;
-  if (error) return PeerKind::kUninspected;
+  // A process that is reaped during the call also gives EACCES.
+  if (error) return getpgid(process_id) < 0 && errno == ESRCH ? PeerKind::kExited : PeerKind::kUninspected;
   return found == kKindsByProgram.end() ? std::nullopt : std::optional(found->second);
 }
 
