@@ -128,6 +128,23 @@ TEST_F(RestartTest, ReplicaWithoutSpaceForTheMergeRejoinsOnceItsMirrorIsComplete
   EXPECT_TRUE(complete_copies());
 }
 
+TEST_F(RestartTest, FullReplicasAllCompleteTheirMerge) {
+  start();
+  power_off_both_replicas();
+  first->start();
+  second->start();
+  simulation.run_for(10s);
+  report_out_of_space(*first);
+  report_out_of_space(*second);
+  second->completes_copies = true;
+  simulation.run_for(500ms);
+  EXPECT_EQ(get_group().phase(), pb::GROUP_PHASE_MERGING);
+  first->completes_copies = true;
+  simulation.run_for(500ms);
+  EXPECT_EQ(get_group().phase(), pb::GROUP_PHASE_SERVING);
+  EXPECT_THAT(describe_replicas(), ElementsAre(first->name, second->name));
+}
+
 TEST_F(RestartTest, SalvageWithoutSpaceNamesTheCauseAndMovesToAnAddedTarget) {
   start(5);
   StubTarget& replacement = replace_first_replica();
