@@ -96,7 +96,7 @@ void WireMonitor::observe_bytes(const Process& source, const Process& destinatio
     context_.report_violation(
         "G7", fmt::format("{} sent block data to {}", source.get_name(), destination.get_name()));
   }
-  while ((is_manager(source) || is_tracing) && bytes.size() >= sizeof(uint32_t)) {
+  while ((!source.get_name().starts_with("target") || is_tracing) && bytes.size() >= sizeof(uint32_t)) {
     const auto size_bytes = load_object<uint32_t>(bytes);
     bytes = bytes.subspan(sizeof(uint32_t));
     pb::ControlMessage message;
@@ -106,6 +106,7 @@ void WireMonitor::observe_bytes(const Process& source, const Process& destinatio
     if (is_tracing && !message.has_ping())
       spdlog::trace("-> {} {}", destination.get_name(), message.ShortDebugString());
     observe_control_message(destination, message);
+    resume_audit_.observe_control_message(is_manager(source) ? destination : source, message);
   }
 }
 
@@ -126,6 +127,7 @@ void WireMonitor::observe_control_message(const Process& destination, const pb::
 
 void WireMonitor::observe_request(const Process& destination, const DataRequest& request) {
   const Opcode opcode = request.header.opcode;
+  resume_audit_.observe_request(request.header);
   if (opcode == Opcode::kToken) audit_.observe_token_request(request.header);
   if (opcode == Opcode::kLock) {
     context_.fire_trigger(Trigger::kLock, &destination);

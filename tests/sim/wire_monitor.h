@@ -1,5 +1,6 @@
 #pragma once
 
+#include "sim/resume_audit.h"
 #include "sim/write_audit.h"
 
 namespace twinblock::sim {
@@ -19,6 +20,7 @@ class WireMonitor {
 
   RunContext& context_;
   WriteAudit& audit_;
+  ResumeAudit resume_audit_{context_};
 };
 
 }  // namespace twinblock::sim
