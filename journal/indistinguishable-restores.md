@@ -1,6 +1,6 @@
 # Restores that look like a power loss
 
-Testers, which are models, and the simulator found these cases. A model wrote the arguments, and another checked an earlier version.
+Testers, which are models, and the simulator found these cases. A model wrote the arguments, and [another checked them](exemption-review.md).
 
 ## What is proved
 
@@ -10,7 +10,7 @@ state, so no rule can treat them differently.
 | Faulty history | Harmless history | Expected failure |
 |---|---|---|
 | A write is acknowledged, and its node ends. All its replicas reboot with images from before it, which are no older than the metadata. | They lose power before the write is sent. | `test_restored_mirrors_without_witnesses_return_no_old_data` |
-| The same, but a former replica has the write, unsettled, from its first attempt. | The node ends before it resends the write, and the members lose power. | `test_write_that_only_a_former_replica_has_kept_is_not_replaced_by_old_data` |
+| The same, but a former replica has the write, unsettled, from its first attempt, and returns after their merge. | The node ends before it resends the write, and the members lose power. | `test_write_of_a_former_replica_that_returns_late_is_not_replaced_by_old_data` |
 | The metadata and all targets that it lists are restored to one moment. Newer targets are absent, and no node runs. | The site loses power before those targets are added. | `test_restored_metadata_with_all_its_targets_returns_no_old_data` |
 | Exact clones of all members have the addresses and hardware ids of their originals, which are partitioned off with their nodes. | The originals reboot. | `KnownIssueOfClones` |
 
@@ -28,8 +28,11 @@ cannot both hold there:
 Twinblock keeps the second. Release 1.0.0 made it, every site meets a power loss, and the faulty histories need an operator who restores or
 clones every copy. The opposite choice is small: remove the merge of all members from E6, and the registration of all targets from M2.
 
-The second row may have another answer. The members could adopt the former replica's write if no fence has been reported since and no later
-partial write exists. That was not built.
+If the former replica of the second row is reachable during the merge, and no fence has followed its write, the members adopt that write (R11).
+
+The table does not cover one restored mirror beside another whose last commit is corrupt, both without a witness. That also returns old data (R7).
+Since the watermark, no plain power loss leaves this state, so a wait there would keep both promises.
+`test_restored_mirror_beside_a_corrupt_last_commit_returns_no_old_data` is its expected failure.
 
 ## What separates the other cases
 

@@ -18,7 +18,7 @@ because Linux never merges the part that it has cut off a bio. It was reverted, 
 1. Take two histories on such a device. In the first, a program writes a whole block, and Linux sends sectors 0 to 6 as the end of one request
    and sector 7 in another. In the second, a program writes only the data of that first request, and waits for it.
 2. Until the server replies, it can have received the same bytes in both. NBD, NVMe and ublk have no field that relates two requests, and Linux
-   may send the second request only after that reply, as when the first has the last free tag.
+   may send the second request arbitrarily late, because its thread can be preempted or wait for a page in between.
 3. In the second history the server must reply with success, because the write is valid and nothing else will arrive. From then on every read, on
    any node, must return those seven sectors.
 4. So it does the same in the first history, where a read before the second request returns a mixed block.

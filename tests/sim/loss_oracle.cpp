@@ -61,9 +61,8 @@ bool LossOracle::has_unknown_tail(GroupId group_id, const pb::Replica& replica) 
   const bool has_stayed_up =
       serving_replica != nullptr && target.is_running() &&
       target.has_started_since(target.get_start_count() - 1, serving_replica->incarnation());
-  // A witness shows that no reply depended on a torn commit.
-  const bool is_proven = !damage_.has_damage(replica.drive_uuid()) && has_witnesses(group_id, replica);
-  return !has_stayed_up && !is_proven && damage_.get_image(*find_disk(replica)).discarded_record_count > 0;
+  return !has_stayed_up && damage_.has_damage(replica.drive_uuid()) &&
+         damage_.get_image(*find_disk(replica)).discarded_record_count > 0;
 }
 
 // It has a version for each write that it has answered, although the data may be damaged.

@@ -231,7 +231,7 @@ class FrontEndFaults final : public Extension {
   Task<> attach_during_resend(Victim victim) {
     if (victim.session.get_host().get_mode() != pb::ATTACHMENT_MODE_SHARED) co_return;
     const Duration duration = std::min<Duration>(200ms + 64 * request_time_, 3s);
-    injector_.exclude_time(victim.machine.get_client(), 2 * duration);
+    injector_.exclude_time(victim.machine.get_client(), duration);
     for (const auto& connection : victim.session.get_host().list_connections())
       connection->stall_delivery(Side::kHost, duration);
     victim.session.start_burst();

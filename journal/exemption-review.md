@@ -1,0 +1,112 @@
+# Review of the checks' exemptions
+
+A model that wrote none of these checks read `tests/sim`, `tests/independent` and `src/tools/history/checker.cpp`. For each case that a
+check accepts or the injector avoids, it asked whether a promise excludes the case, or an open bug needs it. Quotations are from
+`docs/consistency.md` unless another page is named.
+
+## Excluded by a promise
+
+| Exemption | Promise |
+|---|---|
+| Both history checkers treat a failed write as optional until its fence. | "A write that fails, or whose process dies, is indeterminate." |
+| G2 does not compare the version of a range-locked write with a second token. | Only linearizability is promised, and the history check applies. |
+| A block is unreadable once all its copies are damaged, also those of a salvage's sources. G1 and G3 skip a copy that a fault has damaged. | "If all targets that hold a block's copies are lost before a rebuild finishes, that block is lost." |
+| A partial write or compare-and-write fails on such a block, or G3 finds it torn everywhere. | "A write of the whole block or a discard replaces it." (`recovery.md`) |
+| A group without a witness waits if a replica is missing or damaged. | "the others cannot prove that they are current. They wait" |
+| The manager waits for a majority. | "Without a majority of the targets, failovers, fences and volume changes wait." |
+| The operator removes restored drives and clones before it confirms. | "Old data, if the statement is false" |
+| It does not confirm a drive on which zeroing hides a write. | "or if a commit was zeroed with the drive's watermark and no reachable mirror has it" |
+| It accepts no torn block that may have been acknowledged. | "The last write of each torn block is undone." |
+| G5 omits a client's pauses and slow clock. | "Time in which the client itself was paused or waited for a volume's limit does not count" |
+| G7 does not run beside a damaged log or map. | "Groups that need no change keep serving" (`protocol.md`) |
+| The final bursts accept fences, reservation conflicts, and timeouts that an attachment has set below 10 s. | "A fenced attachment fails every queued and future request." "IO stalls until its 10 s timeout at most" |
+| The independent `damage` scenario waits for the scrub before the next fault. | Damage to the mirror before that repair is the loss of all copies. |
+
+## Needed for an open bug
+
+[testing.md](../docs/testing.md#destroyed-data-and-the-operator) lists each with its expected-failure test. The manual excludes the withdrawn
+faults in words, but they return old data, so they count as open bugs.
+
+## Which ones a seed needs
+
+A temporary build at fb018e0 disabled 23 exemptions, and ran 15,000 seeds with `--destroy-data` and 4,300 with selected faults.
+
+| Exemption | First seed that fails without it |
+|---|---|
+| A restored drive beside a damaged `in_sync` copy is withdrawn. | 1569: old data, after both mirrors were restored and one corrupted |
+| G3 skips a volume that a full drive has left unrepaired. | 4475 |
+| A merge without a witness may list an omitted or corrupt write as torn. | 9206 |
+| G5 omits a planned restart of the daemon. | 12838: a read waited 9.7 s for the drain and then for its own timeout, 19.8 s in all. This open bug has no test. |
+| An overwritten copy need repair nothing. | 1717, with eight damage and crash faults |
+
+No seed needed the others. That does not show that their cases are gone, because many came from one seed in a million. Only two were removed:
+
+- A drive that had only lost power could have an unknown tail. The watermark has ended that.
+- The fault `resend_attach` omitted twice its host's stall from G5, and so also the stall of the targets.
+
+These stay, because a part of their cause remains. None has an expected failure for that part.
+
+| Exemption | Remainder |
+|---|---|
+| After replaced metadata, a former replica proves nothing. | A recovery keeps no history [with over 256 unmirrored ranges](salvage-after-metadata-recovery.md), and the oracle cannot follow epochs through a backup. |
+| Several `in_sync` replicas have lost one map page. | All its blocks are lost [if one has changed](page-lost-on-all-mirrors.md) since the former replica left. |
+| An unsettled resend from an earlier epoch proves nothing. | A salvage loses that block although no fence has followed. |
+| No replica need prove a block after an interrupted salvage. | Unknown: the oracle has no rule for the sources there. |
+| A group whose members all have undetected damage may delete its former replicas. | A copy reads no block whose version it has (R2). |
+
+## Wider than their promise
+
+These are gaps of the checks.
+
+| Check | Gap |
+|---|---|
+| G5 under an IOPS limit | It is off for the whole run, although only the wait for the limit is excluded. |
+| G5 for a host | It omits planned restarts and the time before a resend, for all requests of that node. The promise names neither. The independent check counts planned restarts. |
+| `continuity` | It accepts every error of a shared export or an overlapping write, every error after 9 s, and one on a connection that has since closed. |
+| Final bursts | The first may fail. No check asks whether a fence was needed, except while the managers are down. |
+| Reservations | Commands that overlap are no fence, and after an unanswered one no later command of that volume is. |
+| Waits | Seals, voters and damaged maps come from the manager, and failures count over the whole run. A needless wait can pass. |
+| Lost blocks | The activated epochs come from the metadata, so a needless activation can excuse a loss. |
+| Full pool | It starts only on a healed pool. |
+
+## Tests that were changed around the product
+
+| Change | Verdict |
+|---|---|
+| The ublk recovery test reads outside the written range. | Its writes overlap, and F5 requires an error for a resend that was read and overwritten. |
+| The filling-drive test writes 14% of a drive per second. | No promise names a rate. A faster writer can get "no space" while other drives have some. |
+| The fairness bound is 85% of an equal share. | Its fixed seed passes, but 3 of 12 others gave 84.5%. They were not run again. |
+| The overload test counts the redundancy of drive format 2 as throughput. | Weaker: 88.7% of the peak instead of 90%. |
+| The independent `resend` scenario lets a repeated discard fail after the resend window, except through QEMU. | Weaker: one unconfirmed discard explains any number of errors. |
+| The test of a resend behind nbdkit became an expected failure. | Weaker: its fix was undone, because it failed writes in plain use. |
+| The systemd tests write at a tenth of the rate. | They assert the same, with fewer requests in flight at a crash. |
+
+Two old G2 failures are now [traced](failing-seeds.md) at their own commits. Seeds 3355 and 1602004083D, and about 180 failures of three old
+batches, only pass at later commits. Seeds 824 and 20567 cannot be replayed.
+
+## Arguments that no fix exists
+
+A proof needs two histories that no process can tell apart, and a reason why no error, wait or earlier record serves.
+
+| Entry | Verdict |
+|---|---|
+| [Split writes](kernel-split-tears-block.md) | Proved for 512-byte sectors. That default is a choice. |
+| [A new write that equals an unconfirmed one](resend-evidence.md) | Proved for a remote client. A fix for a local one was not built, and the window after an abort is a choice. |
+| [Settings on missing drives](diverged-groups.md) | Proved, because the operator has ended the wait. Wider, random group ids would prevent equal ones. |
+| [Late preemption](preemption-timeout.md) | Proved unless a fence can be undone. |
+| [Restores](indistinguishable-restores.md) | Not proved: a wait serves. The wait after a clean stop is proved necessary. |
+| [Delayed FIN](fin-behind-unsent-data.md), [unknown proxies](interrupted-nbd-clients.md), [NBD servers](nbd-server-taken-for-client.md), [IO without a manager](io-timeout-while-resuming.md) | Not proved: each names a fix, and rejects it for its cost. |
+| [Reads on full drives](full-drive-fences.md), [refusals of an intact volume](refusal-of-an-intact-volume.md) | Not proved: neither rules out an earlier record or reserve. |
+
+## Missing evidence
+
+| Area | State |
+|---|---|
+| History checker | An undecided search fails. Partial discards are off by default in `history record`; the simulator uses them. A clock tolerance can hide a violation between machines, and none applies on one. |
+| Long runs | The endurance test has run only at 1%. The soak result is from release 1.0.0. No run on separate machines has used drive format 2. |
+| Simulator | It lacks TLS, io_uring, ublk, etcd, drive reload, peer identification through `/proc` and earlier releases. No batch of a million seeds has been clean. |
+| Model | It lacks salvage, M5, E7, F8, block locks and the watermark. |
+| CI | It omits four slow rule checks and the `extended` guest tests, one of which is an expected failure. |
+| SQLite | Its durability has had no power cut. |
+| Skips | Stall goals under 10 s need 16 cores and no sanitizer. Upgrade tests need the builds of the earlier releases, one restart test 24 GiB of memory, and one unit test root. One memory bound is skipped under sanitizers. |
+| Expected failures | Those with `is_strict=False` also pass if their bug does not show. |
