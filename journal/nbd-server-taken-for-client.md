@@ -21,5 +21,5 @@ regression. nbdkit also sends `NBD_CMD_DISC` when it has lost its client.
 | List the sockets of `qemu-nbd` before each write, and abandon its last 512 requests when one has gone | The same errors for TCP clients, and for a live writer when a reader left. Five times the CPU per write. It missed a half-open client and a crash of the daemon. |
 
 The daemon receives the same bytes whether the server's client has its reply or not, so any refusal also hits use with no fault.
-nbdkit omits its disconnect at an ordinary exit, so its read of a reply counts again too.
+nbdkit stays distrusted, because that error is the lesser bug: `test_successive_clients_of_nbdkit_can_restore_earlier_data` is an expected failure.
 `test_resend_through_an_nbd_server_does_not_replace_a_newer_write` is an expected failure.

@@ -60,13 +60,12 @@ bool is_on_command_line(const ProcessImage& image, const ProcessChannel& listene
 }  // namespace
 
 std::optional<PeerKind> find_kind_by_name(int process_id) {
-  // The proxies among these can work without a socket for their client. nbdkit omits NBD_CMD_DISC at an
-  // ordinary exit, so distrust would fail its next run.
+  // The proxies among these can work without a socket for their client.
   static const std::map<std::string_view, PeerKind> kKindsByProgram = {
       {"fio", PeerKind::kDirectClient},
       {"nbd-client", PeerKind::kLinux},
       {"nbdcopy", PeerKind::kDirectClient},
-      {"nbdkit", PeerKind::kNbdClient},
+      {"nbdkit", PeerKind::kNbdkit},
       {"nc", PeerKind::kProxy},
       {"ncat", PeerKind::kProxy},
       {"qemu-img", PeerKind::kQemuClient},

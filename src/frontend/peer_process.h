@@ -18,6 +18,7 @@ enum class PeerKind : uint8_t {
   kDirectClient,  // Another program that cannot have a client of its own.
   kNbdClient,     // Any other program that accepts no connections.
   kQemuServer,    // QEMU with an NBD server, or with a listening socket that may be one.
+  kNbdkit,        // It sends NBD_CMD_DISC also when it has lost its client.
   kNbdServer,     // Another program that uses libnbd and accepts connections.
   kProxy,         // Another program with a listening socket, or a connection that may be a client's.
 };
@@ -33,7 +34,7 @@ constexpr bool is_final_reader(PeerKind kind) {
 }
 constexpr bool resends_within_window(PeerKind kind) {
   return kind == PeerKind::kLinux || kind == PeerKind::kQemuClient || kind == PeerKind::kQemuServer ||
-         kind == PeerKind::kUninspected;
+         kind == PeerKind::kNbdkit || kind == PeerKind::kUninspected;
 }
 constexpr bool has_own_clients(PeerKind kind) {
   return kind == PeerKind::kQemuServer || kind == PeerKind::kNbdServer || kind == PeerKind::kProxy;

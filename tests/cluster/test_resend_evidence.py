@@ -109,7 +109,7 @@ def test_proxy_from_before_an_upgrade_confirms_nothing(cluster, release_director
     check_resend_behind_socat(cluster, daemon, upgrades_daemon=True)
 
 
-@pytest.mark.parametrize("program", ["qemu-nbd", "qemu-storage-daemon"])
+@pytest.mark.parametrize("program", ["nbdkit", "qemu-nbd", "qemu-storage-daemon"])
 def test_kill_of_an_nbd_server_confirms_nothing(cluster, daemon, program):
     server = start_nbd_server(cluster, daemon, program)
     resender = PipelinedNbdClient(server.socket_path)
@@ -134,10 +134,7 @@ def test_only_the_disconnect_of_a_listening_libnbd_program_confirms(cluster, dae
     assert read_and_overwrite(daemon).write_bytes(OLD_BLOCK) == (0 if disconnects else errno.EIO)
 
 
-@known_issue("an NBD server that keeps its connection or ends it properly hides the loss of its client")
-@pytest.mark.parametrize("is_stopped", [False, True])
-@pytest.mark.parametrize("program", ["nbdkit", "qemu-nbd", "qemu-storage-daemon"])
-def test_resend_through_an_nbd_server_does_not_replace_a_newer_write(cluster, daemon, program, is_stopped):
+def read_after_resend_through_server(cluster, daemon, program, is_stopped):
     server = start_nbd_server(cluster, daemon, program)
     abandon_write(server.socket_path, OLD_BLOCK)
     if is_stopped:
@@ -146,12 +143,36 @@ def test_resend_through_an_nbd_server_does_not_replace_a_newer_write(cluster, da
         server = start_nbd_server(cluster, daemon, program)
     client = read_and_overwrite(daemon)
     PipelinedNbdClient(server.socket_path).write_bytes(OLD_BLOCK)
-    data = client.read_bytes()
+    return client.read_bytes()
+
+
+@pytest.mark.parametrize("is_stopped", [False, True])
+def test_resend_through_nbdkit_does_not_replace_a_newer_write(cluster, daemon, is_stopped):
+    assert read_after_resend_through_server(cluster, daemon, "nbdkit", is_stopped) == NEW_BLOCK
+
+
+@known_issue("an NBD server that keeps its connection or ends it properly hides the loss of its client")
+@pytest.mark.parametrize("is_stopped", [False, True])
+@pytest.mark.parametrize("program", ["qemu-nbd", "qemu-storage-daemon"])
+def test_resend_through_an_nbd_server_does_not_replace_a_newer_write(cluster, daemon, program, is_stopped):
+    data = read_after_resend_through_server(cluster, daemon, program, is_stopped)
     with expect_defect():
         assert data == NEW_BLOCK
 
 
-@pytest.mark.parametrize("program", ["nbdkit", "qemu-nbd", "qemu-storage-daemon"])
+@known_issue("behind nbdkit, a write that repeats one of an earlier client counts as a resend")
+def test_successive_clients_of_nbdkit_can_restore_earlier_data(cluster, daemon):
+    server = start_nbd_server(cluster, daemon, "nbdkit")
+    handle = connect_nbd(f"nbd+unix:///volume?socket={server.socket_path}")
+    handle.pwrite(OLD_BLOCK, 0)
+    handle.shutdown()
+    server.terminate()
+    error_number = read_and_overwrite(daemon).write_bytes(OLD_BLOCK)
+    with expect_defect():
+        assert error_number == 0
+
+
+@pytest.mark.parametrize("program", ["qemu-nbd", "qemu-storage-daemon"])
 def test_successive_clients_of_an_nbd_server_can_restore_earlier_data(cluster, daemon, program):
     server = start_nbd_server(cluster, daemon, program)
     for data in (OLD_BLOCK, NEW_BLOCK, OLD_BLOCK):
