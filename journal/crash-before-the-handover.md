@@ -6,4 +6,5 @@
 - **Fix:** By R11 it can keep them if no fence has followed the eviction, so it then starts without the handover. It still waits after
   such a fence, after a change of the leader, and if the successor had held the group before, because that one may have suspect blocks.
 - **Test:** `test_group_serves_from_the_evicted_replica_and_its_successor`.
+  `test_group_serves_from_the_evicted_replica_after_a_leader_change` is expected to fail.
 - **Cost:** If that salvage cannot prove a block, the returning mirror needs a witness or `cluster confirm-drives`.

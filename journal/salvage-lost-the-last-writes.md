@@ -10,6 +10,8 @@
 - **Not fixed:** After a fence or detach of a writer of that volume, the blocks are lost as before. An acknowledged write and one that
   only the crashed replica received then leave the same drives, and a read after the fence may have returned the old value. The fence
   would have to wait until a replacement has every recently settled block, which two targets never allow. That was not built.
+  An unsettled resend on a replica that has rejoined is lost too, since it may have replaced a higher, suspect version
+  (`KnownIssue.SalvageKeepsAResendThatARejoiningReplicaHasNotSettled`).
 - **Tests:** `test_salvage_keeps_the_last_write_of_a_crashed_replica`, `test_salvage_does_not_apply_a_fenced_write`, `UnfencedWriteTest`,
   and the oracle, which now requires these blocks. `test_salvage_keeps_the_last_write_of_a_fenced_writer` is expected to fail.
 - **Cost:** Optional fields. The first fence of a volume in each epoch of a group also writes that group's metadata record.

@@ -2,6 +2,7 @@
 
 from drive_support import find_offset
 from frontend_support import connect_nbd
+from harness.known_issue import expect_defect, known_issue
 from harness.machine import wait_until
 from maintenance_support import list_replicas, start_with_one_group, wait_for_target_state
 from metadata_support import attempt_read
@@ -9,6 +10,7 @@ from recovery_support import BLOCK_SIZE, make_block
 from test_resent_writes import start_write
 
 NODE_HOST = "127.5.0.1"
+ACKNOWLEDGED_BLOCK = make_block("acknowledged", 0)
 UNSETTLED_BLOCK = make_block("unsettled", 1)
 
 
@@ -20,12 +22,11 @@ def drop_copied_blocks(cluster):
     )
 
 
-def test_group_serves_from_the_evicted_replica_and_its_successor(start_cluster, open_node):
+def read_after_interrupted_handover(start_cluster, open_node, has_new_leader):
     cluster, target_ids = start_with_one_group(start_cluster, targets=3, no_encrypt=True)
     server = cluster.serve("data", source_host=NODE_HOST)
     handle = connect_nbd(server.get_uri())
-    expected_block = make_block("acknowledged", 0)
-    handle.pwrite(expected_block, 0)
+    handle.pwrite(ACKNOWLEDGED_BLOCK, 0)
 
     # The mirrors cannot settle the next write, so one is evicted, and its successor cannot copy that write.
     first_host, second_host = map(cluster.get_host, target_ids)
@@ -39,6 +40,9 @@ def test_group_serves_from_the_evicted_replica_and_its_successor(start_cluster, 
     wait_until(lambda: list_replicas(cluster, "syncing"), "the successor", 30)
     (mirror,) = list_replicas(cluster, "in_sync")
     cluster.kill(mirror["target"])
+    if has_new_leader:
+        cluster.kill("manager-1")
+        cluster.start(only="manager-1")
     # Its kernel would still deliver the dropped replies, and so complete the handover.
     mirror_rule = f"add rule ip faults input ip saddr {cluster.get_host(mirror['target'])} drop"
     cluster.network.run_nft("flush table ip faults", mirror_rule)
@@ -48,4 +52,16 @@ def test_group_serves_from_the_evicted_replica_and_its_successor(start_cluster, 
     cluster.network.heal()
     cluster.start()
     cluster.wait_until_healthy()
-    assert block == expected_block
+    assert block in (ACKNOWLEDGED_BLOCK, "TIMEOUT")
+    return block
+
+
+def test_group_serves_from_the_evicted_replica_and_its_successor(start_cluster, open_node):
+    assert read_after_interrupted_handover(start_cluster, open_node, False) == ACKNOWLEDGED_BLOCK
+
+
+@known_issue("a new leader starts no automatic salvage from an evicted replica", is_strict=False)
+def test_group_serves_from_the_evicted_replica_after_a_leader_change(start_cluster, open_node):
+    block = read_after_interrupted_handover(start_cluster, open_node, True)
+    with expect_defect():
+        assert block == ACKNOWLEDGED_BLOCK

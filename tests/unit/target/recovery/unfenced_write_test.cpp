@@ -1,4 +1,6 @@
 // R11: recovery keeps an unsettled version of a returning replica only if no fence has followed it.
+#include <gtest/gtest-spi.h>
+
 #include "unit/target/recovery/recovery_fixture.h"
 
 namespace twinblock::test {
@@ -59,6 +61,22 @@ TEST_F(UnfencedWriteTest, MergeTakesItFromAFormerReplicaOnlyBeforeAFence) {
   record.mutable_fence_history()->clear_volumes();
   merge_group();
   for (const int index : {1, 2}) EXPECT_THAT(read_blocks(index, {0, 1}), ElementsAre("x", "p"));
+}
+
+using KnownIssue = RecoveryTest;
+
+// Nothing shows that the resend has not replaced a suspect block with a higher version.
+TEST_F(KnownIssue, SalvageKeepsAResendThatARejoiningReplicaHasNotSettled) {
+  write({0, 1}, make_write(0, take_version(), 'a'));
+  activate_epoch({{1}, {0, 2}});
+  write({0, 1}, make_write(0, take_version(), 'r'), false);
+  crash_target(1);
+  record.mutable_fence_history()->set_first_unfenced_epoch(1);
+  activate_epoch({{.target_index = 0, .complete_through_epoch = 1, .continuous_since_epoch = 2}},
+                 pb::GROUP_PHASE_SALVAGING);
+  ASSERT_TRUE(wait_for_copy(0));
+  const std::string state = read_block(0, 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(state, "r"), "lost");
 }
 
 }  // namespace
