@@ -27,6 +27,9 @@ RunOptions get_search_options(const std::string& mark) {
       {"manager_map_repair", {.allowed_faults = {"map_page_rot", "target_crash"}, .destroys_data = true}},
       {"manager_unrecovered_volume", {.destroys_data = true}},
       {"retained_block_restored", {.allowed_faults = {"outage_rot"}, .destroys_data = true}},
+      {"suspect_blocks_lost",
+       {.allowed_faults = {"map_page_rot", "map_rot_and_rollback", "power_loss", "target_crash"},
+        .destroys_data = true}},
       {"torn_block_accepted", {.allowed_faults = {"last_commit_rot"}, .destroys_data = true}},
   };
   const auto entry = kOptions.find(mark);
