@@ -410,7 +410,9 @@ bool DamageLog::was_data_corrupted(const std::string& drive_uuid, const BlockRan
 
 bool DamageLog::was_map_corrupted(const std::string& drive_uuid, const BlockRange& block) const {
   return std::ranges::any_of(events_, [&](const Event& event) {
-    return event.drive_uuid == drive_uuid && !event.image.find_version(block);
+    const bool is_under_torn_block = event.image.torn_suspect_blocks.contains(block) &&
+                                     !event.previous_image.torn_suspect_blocks.contains(block);
+    return event.drive_uuid == drive_uuid && (!event.image.find_version(block) || is_under_torn_block);
   });
 }
 
