@@ -17,7 +17,8 @@ rejected: an outdated clone that opens first would lock out the original.
 
 Between processes, the number is a lease, much like ext4's multi-mount protection. A target that finds another target's number
 writes a takeover request and waits 3 s. The owner erases such a request within 0.5 s, and writes only within 2 s of a
-check. On one host the owner also holds a lock, which protects it while it is paused. A restart on the same host does not wait.
+check. On one host the owner also holds a lock, which protects it while it is paused. A restart with the same
+[lock directory](second-process-bypasses-lease.md) does not wait.
 
 ## Tests
 
@@ -25,5 +26,5 @@ check. On one host the owner also holds a lock, which protects it while it is pa
 
 ## Cost and limits
 
-One durable write for each opening, four reads per second, and 3 s to open a moved drive. Between hosts, a write can still land
+Two durable writes for each opening, four reads per second, and 3 s to open a moved drive. Between hosts, a write can still land
 after a takeover if its process or its path stalls for over a second after the check. Earlier releases hold no lease.

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
 
 namespace twinblock {
 
@@ -10,6 +11,8 @@ class HostLocks {
  public:
   virtual ~HostLocks() = default;
 
+  // Equal for the processes of one host that see each other's locks.
+  virtual std::string get_namespace_id() const = 0;
   virtual void set_lock(uint64_t lock_id, bool is_held) = 0;
   virtual bool is_held_by_other_process(uint64_t lock_id) = 0;
 };

@@ -1,5 +1,7 @@
 #include "target/leased_drive.h"
 
+#include <algorithm>
+
 #include "base/checksum.h"
 #include "store/medium_nonce.h"
 
@@ -7,6 +9,7 @@ namespace twinblock {
 namespace {
 
 constexpr Duration kRenewalInterval = 500ms;
+constexpr Duration kSlowReadTime = kRenewalInterval / 2;
 constexpr Duration kLeaseDuration = 2s;
 constexpr Duration kTakeoverDelay = 3s;
 constexpr Duration kLockPollInterval = 10ms;
@@ -18,6 +21,12 @@ Status make_busy_error(std::string_view relation) {
                     relation);
 }
 
+// Processes that cannot see each other's locks must differ, so that one requests a takeover from the other.
+uint32_t compute_owner_id(std::string_view target_name, const Drive& drive, const HostLocks& host_locks) {
+  const std::string name = fmt::format("{} {}", target_name, host_locks.get_namespace_id());
+  return compute_crc32c(to_bytes(name), drive.get_hardware_ids().host_id);
+}
+
 }  // namespace
 
 LeasedDrive::LeasedDrive(Environment& environment, std::unique_ptr<Drive> drive, HostLocks& host_locks,
@@ -25,7 +34,7 @@ LeasedDrive::LeasedDrive(Environment& environment, std::unique_ptr<Drive> drive,
     : environment_(environment),
       drive_(std::move(drive)),
       host_locks_(host_locks),
-      nonce_(uint64_t{compute_crc32c(to_bytes(target_name), drive_->get_hardware_ids().host_id)} << 32 |
+      nonce_(uint64_t{compute_owner_id(target_name, *drive_, host_locks)} << 32 |
              environment.get_random()() >> 32 | 1),
       renewal_lock_(environment, 1),
       tasks_(environment) {}
@@ -65,26 +74,49 @@ Task<Status> LeasedDrive::acquire_lease() {
   co_return Status();
 }
 
+Task<Status> LeasedDrive::verify_ownership() {
+  const TimePoint start_time = environment_.get_time();
+  Result<uint64_t> request = co_await read_nonce(*drive_, NonceSlot::kTakeoverRequest);
+  const auto is_request_erased = [&] { return request.is_ok() && *request == nonce_; };
+  // Every takeover overwrites this slot, so a slow drive needs no second read.
+  if (is_request_erased() && environment_.get_time() - start_time >= kSlowReadTime) co_return Status();
+  Result<uint64_t> owner = co_await read_nonce(*drive_, NonceSlot::kTarget);
+  // A failed read can take longer than a takeover.
+  if (!owner.is_ok() && request.is_ok()) request = co_await read_nonce(*drive_, NonceSlot::kTakeoverRequest);
+  // The store decides whether an unreadable drive has failed. A write here could hide a takeover.
+  if (!owner.is_ok() && !request.is_ok()) co_return Status();
+
+  const bool may_have_request = !request.is_ok() || is_foreign(request);
+  if (!is_request_erased() && owner.is_ok() && !is_foreign(owner)) {
+    const Status status = co_await write_nonce(*drive_, NonceSlot::kTakeoverRequest, nonce_);
+    if (!status.is_ok() && may_have_request) co_return status;
+    owner = co_await read_nonce(*drive_, NonceSlot::kTarget);
+  }
+  if (!owner.is_ok() && may_have_request) {
+    co_return make_error(ErrorCode::kIoError, "another target may have taken over its medium: {}",
+                         owner.get_status());
+  }
+  if (is_foreign(owner)) co_return Status(ErrorCode::kIoError, "another target has taken over its medium");
+  if (!owner.is_ok() || *owner == 0) std::ignore = co_await write_nonce(*drive_, NonceSlot::kTarget, nonce_);
+  co_return Status();
+}
+
 Task<> LeasedDrive::renew_lease(TimePoint required_time) {
   const auto permit = co_await renewal_lock_.acquire();
   if (required_time < lease_end_time_ || !failure_.is_ok()) co_return;
   const TimePoint start_time = environment_.get_time();
-  const Result<uint64_t> request = co_await read_nonce(*drive_, NonceSlot::kTakeoverRequest);
-  if (request.is_ok() && *request != 0) {
-    if (Status status = co_await write_nonce(*drive_, NonceSlot::kTakeoverRequest, 0); !status.is_ok())
-      failure_ = std::move(status);
-  }
-  const Result<uint64_t> owner = co_await read_nonce(*drive_, NonceSlot::kTarget);
-  if (is_foreign(owner)) failure_ = Status(ErrorCode::kIoError, "another target has taken over its medium");
-  if (owner.is_ok() && *owner == 0 && failure_.is_ok())
-    std::ignore = co_await write_nonce(*drive_, NonceSlot::kTarget, nonce_);
+  if (Status status = co_await verify_ownership(); !status.is_ok()) failure_ = std::move(status);
   lease_end_time_ = start_time + kLeaseDuration;
 }
 
 Task<> LeasedDrive::renew_periodically() {
   while (failure_.is_ok()) {
-    co_await renew_lease(environment_.get_time() + kLeaseDuration);
-    co_await sleep_for(environment_, kRenewalInterval);
+    const TimePoint start_time = environment_.get_time();
+    co_await renew_lease(start_time + kLeaseDuration);
+    // An equally slow renewal must complete before this lease ends.
+    const Duration renewal_time = environment_.get_time() - start_time;
+    const Duration delay = std::min(kRenewalInterval, kLeaseDuration - 2 * renewal_time);
+    if (delay > Duration::zero()) co_await sleep_for(environment_, delay);
   }
 }
 

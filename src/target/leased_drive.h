@@ -2,7 +2,7 @@
 //
 // The medium has the nonce of its owner. Another target writes a takeover request, and proceeds only if the
 // owner has not erased it within more than a lease. The owner starts a write only within a lease after it has
-// found its own nonce and no request, so a paused owner notices the takeover first.
+// found its own nonce instead of a request, so a paused owner notices the takeover first.
 #pragma once
 
 #include <memory>
@@ -66,6 +66,8 @@ class LeasedDrive final : public Drive {
   }
   bool is_foreign(const Result<uint64_t>& nonce) const;
   Task<bool> is_request_intact();
+  // Erases a takeover request by overwriting it with nonce_, and rewrites a slot that is unreadable.
+  Task<Status> verify_ownership();
   // Afterwards the lease ends later than `required_time`, or the drive has failed.
   Task<> renew_lease(TimePoint required_time);
   Task<> renew_periodically();
@@ -73,7 +75,7 @@ class LeasedDrive final : public Drive {
   Environment& environment_;
   std::unique_ptr<Drive> drive_;
   HostLocks& host_locks_;
-  const uint64_t nonce_;  // The upper half identifies the target and its host.
+  const uint64_t nonce_;  // The upper half identifies the target, its host and its lock namespace.
   bool is_nonce_stored_ = false;
   TimePoint lease_end_time_;
   Status failure_;

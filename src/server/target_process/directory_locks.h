@@ -2,6 +2,8 @@
 #pragma once
 
 #include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/stat.h>
 
 #include <filesystem>
 
@@ -15,6 +17,12 @@ class DirectoryLocks final : public HostLocks {
  public:
   void open_directory(const std::filesystem::path& directory) {
     directory_ = FileDescriptor(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
+  }
+
+  std::string get_namespace_id() const override {
+    struct stat attributes{};
+    if (fstat(directory_.get(), &attributes) != 0) return {};
+    return fmt::format("{}:{}", attributes.st_dev, attributes.st_ino);
   }
 
   void set_lock(uint64_t lock_id, bool is_held) override {
