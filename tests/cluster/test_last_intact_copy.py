@@ -5,7 +5,7 @@ from frontend_support import connect_nbd
 from half_write_support import write_to_one_mirror
 from harness.known_issue import expect_defect, known_issue
 from harness.machine import wait_until
-from maintenance_support import start_with_one_group
+from maintenance_support import list_replicas, start_targets, start_with_one_group
 from recovery_support import make_block, open_volume, start_with_spare_target
 
 OLD_BLOCK, NEW_BLOCK = make_block("old", 0), make_block("new", 0)
@@ -117,9 +117,8 @@ def get_group(cluster):
     return cluster.show_volume("data")["groups"][0]
 
 
-def test_block_returns_after_a_transient_fault_during_a_drain(start_cluster):
-    cluster, (drained_id, corrupt_id) = start_with_one_group(start_cluster, targets=3)
-    expected_block = make_block("data", 100)
+def start_drain_with_damage(cluster, drained_id, corrupt_id, expected_block):
+    """Corrupts both copies of the block. Returns its offset on the draining drive after the move's end."""
     path = cluster.get_drive_path(drained_id)
     offset_bytes = find_offset(path, expected_block)
     flip_bit(path, offset_bytes)
@@ -132,9 +131,37 @@ def test_block_returns_after_a_transient_fault_during_a_drain(start_cluster):
         return group["epoch"] > first_epoch and len(group["replicas"]) == 2
 
     wait_until(has_move_ended, "the end of the move")
-    flip_bit(path, offset_bytes)
+    return offset_bytes
+
+
+def test_block_returns_after_a_transient_fault_during_a_drain(start_cluster):
+    cluster, (drained_id, corrupt_id) = start_with_one_group(start_cluster, targets=3)
+    expected_block = make_block("data", 100)
+    offset_bytes = start_drain_with_damage(cluster, drained_id, corrupt_id, expected_block)
+    flip_bit(cluster.get_drive_path(drained_id), offset_bytes)
     with open_volume(cluster, "data") as handle:
         assert read_block(handle, 101) == make_block("data", 101)
         wait_until(lambda: read_block(handle, 100) == expected_block, "the intact block", 20)
     wait_until(lambda: cluster.run("target", "drain", drained_id, check=False).returncode == 0, "the drain")
     cluster.verify_volume("data")
+
+
+@known_issue("the removal of a surplus replica prefers a draining drive, although it has damaged blocks")
+def test_block_returns_after_a_transient_fault_and_a_mirror_restart_during_a_drain(start_cluster):
+    cluster, (drained_id, corrupt_id) = start_with_one_group(start_cluster, targets=3)
+    expected_block = make_block("data", 100)
+    offset_bytes = start_drain_with_damage(cluster, drained_id, corrupt_id, expected_block)
+    cluster.kill(corrupt_id)
+    cluster.wait_until_removed(corrupt_id, "data")
+    wait_until(lambda: len(list_replicas(cluster, "in_sync")) == 2, "the replacement")
+    start_targets(cluster, corrupt_id)
+    wait_until(
+        lambda: any(replica["target"] == corrupt_id for replica in list_replicas(cluster, "in_sync")),
+        "the rejoin",
+    )
+    wait_until(lambda: len(get_group(cluster)["replicas"]) == 2, "the removal of the surplus replica")
+    flip_bit(cluster.get_drive_path(drained_id), offset_bytes)
+    with open_volume(cluster, "data") as handle:
+        assert read_block(handle, 101) == make_block("data", 101)
+        with expect_defect():
+            wait_until(lambda: read_block(handle, 100) == expected_block, "the intact block", 3)

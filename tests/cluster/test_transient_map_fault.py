@@ -1,10 +1,10 @@
 """A map page of the last copy is corrupt for a while."""
 
-from drive_support import flip_bit, get_map_page_offset, read_block
+from drive_support import find_offset, flip_bit, get_map_page_offset, read_block
 from harness.known_issue import expect_defect, known_issue
 from maintenance_support import wait_for_problem
 from recovery_support import check_volume, make_block, open_volume
-from test_map_repair import VOLUME_BYTES, find_damage, start_with_stored_maps
+from test_map_repair import LAST_BLOCK, VOLUME_BYTES, damage_map_page, find_damage, start_with_stored_maps
 
 
 def test_salvage_keeps_the_blocks_of_a_page_whose_fault_has_ended(start_cluster):
@@ -33,3 +33,23 @@ def test_only_copy_keeps_the_blocks_of_a_page_whose_fault_has_ended(start_cluste
         block = read_block(handle, 0)
     with expect_defect():
         assert block == make_block("data", 0)
+
+
+@known_issue("a salvage does not read blocks again that are marked as damaged")
+def test_salvage_keeps_a_block_whose_fault_has_ended(start_cluster):
+    cluster, (stopped_id, damaged_id) = start_with_stored_maps(start_cluster, targets=2)
+    cluster.run("target", "stop", stopped_id)
+    path, expected_block = cluster.get_drive_path(damaged_id), make_block("data", LAST_BLOCK)
+    flip_bit(path, offset_bytes := find_offset(path, expected_block))
+    with open_volume(cluster, "data") as handle:
+        assert read_block(handle, LAST_BLOCK) is None
+    damage_map_page(cluster, damaged_id, 0)
+    find_damage(cluster)
+    wait_for_problem(cluster, wait_cause="no_current_copy")
+    flip_bit(path, offset_bytes)
+    cluster.run("volume", "salvage", "data", assume_lost=stopped_id)
+    with open_volume(cluster, "data") as handle:
+        assert read_block(handle, LAST_BLOCK - 1) == make_block("data", LAST_BLOCK - 1)
+        block = read_block(handle, LAST_BLOCK)
+    with expect_defect():
+        assert block == expected_block
