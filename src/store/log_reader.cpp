@@ -47,7 +47,8 @@ class LogReader {
     // A successor proves that a record was completely written, so only the data of the last is verified.
     std::optional<LogRecord> last;
     LogPosition last_position;
-    watermark_ = co_await read_watermark(drive_, superblock_);
+    if (is_rule_enabled(ProtocolRule::kR7Watermark))
+      watermark_ = co_await read_watermark(drive_, superblock_);
     for (uint32_t reread_count = 0;;) {
       auto record = co_await read_record(end.position);
       if (!record.is_ok()) co_return record.get_status();

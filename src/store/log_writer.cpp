@@ -239,7 +239,7 @@ Task<> LogWriter::write_records() {
     if (!(co_await write_bytes(record.offset_bytes, record.bytes)).is_ok()) co_return;
     commit_latencies_.record(environment_.get_time() - start);
     ++written_sequence_;
-    if (!is_redundant_) {
+    if (!is_redundant_ || !is_rule_enabled(ProtocolRule::kT3Watermark)) {
       complete_record();
     } else if (watermark_writes_.is_empty()) {
       watermark_writes_.spawn(write_watermarks());

@@ -28,6 +28,7 @@ Task<> WriteReverter::revert_volume(VolumeId volume_id, std::function<bool()> ha
 }
 
 bool WriteReverter::refuses_repair(const SegmentId& segment, RunSpan runs) const {
+  if (!is_rule_enabled(ProtocolRule::kF8RefuseRepair)) return false;
   return std::ranges::any_of(runs, [&](const BlockRun& run) {
     return run.has_data() && get_creation_epoch(run.version) < context_.get_epoch() &&
            refused_blocks_.contains(get_run_range(segment, run));
