@@ -1,6 +1,7 @@
 // The one representation of stored blocks: in writes, reads, probes, repair, copy and the store interface.
 #pragma once
 
+#include <algorithm>
 #include <boost/container/small_vector.hpp>
 #include <cstdint>
 #include <span>
@@ -51,6 +52,11 @@ inline bool is_newer(const BlockRun& left, const BlockRun& right) {
     return run.has_flag(kRunLost) ? 2 : static_cast<int>(!run.has_flag(kRunDamaged));
   };
   return get_rank(left) > get_rank(right);
+}
+
+// No replica has received the version in an earlier epoch.
+inline Epoch get_creation_epoch(const Version& version) {
+  return get_token_epoch(Token{std::max(version.major, version.minor)});
 }
 
 // R4: whether `run` has the data that `damaged` lacks. Release 1.0.0 clears the checksum of a damaged run.

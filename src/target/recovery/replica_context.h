@@ -120,11 +120,6 @@ Task<Status> scan_metadata(Environment& environment, BlockStore& store, GroupId 
 // Names the first block of `range`, for the log.
 std::string describe_block(const BlockRange& range);
 
-// No replica has received the version in an earlier epoch.
-inline Epoch get_creation_epoch(const Version& version) {
-  return get_token_epoch(Token{std::max(version.major, version.minor)});
-}
-
 // A run that makes the blocks of `run` unreadable until a higher version overwrites them (R5). It is
 // unsettled, so that R3 brings it to the other replicas.
 inline BlockRun make_lost_run(const BlockRun& run, Version version) {
