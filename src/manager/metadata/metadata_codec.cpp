@@ -83,6 +83,7 @@ void load_group(pb::StoredGroup& record, ClusterState& state) {
   metadata.is_unproven = record.is_unproven();
   metadata.required_proof = record.required_proof();
   metadata.is_branch_due = record.is_branch_due();
+  metadata.has_unknown_branch = record.has_unknown_branch();
   group.unrepaired_volume_ids.insert(group.get_active().unrepaired_volume_ids().begin(),
                                      group.get_active().unrepaired_volume_ids().end());
   metadata.unmirrored_writes.assign(record.unmirrored_writes().begin(), record.unmirrored_writes().end());
@@ -144,6 +145,7 @@ pb::StoredGroup make_stored_group(const Group& group) {
   record.set_is_unproven(group.stored->is_unproven);
   record.set_required_proof(group.stored->required_proof);
   record.set_is_branch_due(group.stored->is_branch_due);
+  record.set_has_unknown_branch(group.stored->has_unknown_branch);
   record.mutable_unmirrored_writes()->Add(group.stored->unmirrored_writes.begin(),
                                           group.stored->unmirrored_writes.end());
   record.mutable_volume_ids_with_lost_blocks()->Add(group.stored->volume_ids_with_lost_blocks.begin(),

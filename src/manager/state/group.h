@@ -67,6 +67,7 @@ struct GroupMetadata {
   bool is_unproven = false;
   pb::RequiredProof required_proof{};  // If is_unproven.
   bool is_branch_due = false;
+  bool has_unknown_branch = false;
   bool accepts_torn_blocks = false;
   Drive* move_source = nullptr;
   Drive* move_destination = nullptr;
