@@ -46,6 +46,10 @@ bool is_redundant_zero_update(const BlockUpdate& update, const RunBuffer& base) 
          std::ranges::equal(update.expected, update.data);
 }
 
+bool may_be_replaced_by_recovery(const RunBuffer& base, Epoch current_epoch) {
+  return (base.runs.empty() ? Epoch{1} : get_creation_epoch(base.runs.front().version)) < current_epoch;
+}
+
 Task<Status> complete_write(const EpochContext& context, const ReplicaFanOut& fan_out,
                             const VersionedWrite& write, RollbackGuard& rollback_guard) {
   // An in_sync replica may hold a higher version than the one that a syncing replica has just applied.

@@ -34,9 +34,11 @@ struct BlockUpdate {
 bool apply_update(const BlockUpdate& update, MutableByteSpan block);
 // Sets `block` to `base` with the update applied. Fails with kMiscompare or kDataLoss.
 Status merge_update(const BlockUpdate& update, const RunBuffer& base, Buffer& block);
-// Whether a compare-and-write that has matched `base` would only allocate a block for its zeros. It then
-// needs no write: the grant of its read already stops earlier failed writes (T6).
+// Whether a compare-and-write that has matched `base` would only allocate a block for its zeros. The grant
+// of its read already stops the failed writes that are in the network (T6).
 bool is_redundant_zero_update(const BlockUpdate& update, const RunBuffer& base);
+// R11: whether a failed write that a former or rejoining replica holds may still replace `base`.
+bool may_be_replaced_by_recovery(const RunBuffer& base, Epoch current_epoch);
 
 // The last step of every write: repairs the range if `fan_out` was superseded, and settles `write`.
 // Precondition: every replica holds `write` or a higher version.

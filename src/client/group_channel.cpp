@@ -66,15 +66,25 @@ Task<Status> GroupChannel::acquire_exclusive_token(const IoContext& io, SegmentI
   co_return Status();
 }
 
+// Consecutive updates of zeros with zeros get the same version, so that adjacent blocks share a map entry.
+Version GroupChannel::take_exclusive_version(bool is_zero_update) {
+  if (!is_zero_update || last_exclusive_version_ != last_zero_update_version_)
+    ++last_exclusive_version_.minor;
+  if (is_zero_update) last_zero_update_version_ = last_exclusive_version_;
+  return last_exclusive_version_;
+}
+
 Task<Status> GroupChannel::write_blocks(const IoContext& io, BlockRange range, ByteSpan data) {
   if (!io_state_.is_exclusive) return shared_writer_.write_blocks(io, range, data);
   return write_exclusively(io, range, data, is_rule_enabled(ProtocolRule::kExclusiveLocalLock));
 }
 
-// R7: an operator may have returned the block to its previous content. An earlier transmission may also have
-// been applied.
+// An operator may have returned the block to its previous content (R7), or recovery may have applied a failed
+// write (R11). An earlier transmission may also have been applied.
 Task<Status> GroupChannel::verify_base(const IoContext& io, UpdateBase& base, ByteSpan written_block) {
+  const bool is_salvaged = base.salvage_epoch != group_->get_last_salvage_epoch();
   base.salvage_epoch = group_->get_last_salvage_epoch();
+  base.epoch = group_->get_membership().epoch;
   const BlockRange range = base.update.range;
   RunBuffer content;
   TWINBLOCK_CO_RETURN_IF_ERROR(co_await read_in_any_epoch(io, range, ReadKind::kProbed, content));
@@ -84,6 +94,10 @@ Task<Status> GroupChannel::verify_base(const IoContext& io, UpdateBase& base, By
   if (std::ranges::equal(block, written_block) ||
       (apply_update(base.update, block) && std::ranges::equal(block, base.updated_block)))
     co_return Status();
+  if (!is_salvaged) {
+    co_return Status(ErrorCode::kIoError,
+                     "an earlier failed write has replaced the content on which this partial write builds");
+  }
   co_return Status(ErrorCode::kDataLoss,
                    "the content on which this partial write builds was dropped as torn");
 }
@@ -105,12 +119,14 @@ Task<Status> GroupChannel::write_exclusively(const IoContext& io, BlockRange ran
         co_return Status(ErrorCode::kDataLoss,
                          "a block was lost during overlapping writes; repeat the write");
       order_entry.emplace(write_order_, range);
-      write.set_version({last_exclusive_version_.major, ++last_exclusive_version_.minor});
+      write.set_version(take_exclusive_version(base != nullptr && data.empty()));
     }
     if (!rollback_guard_.admits_io())
       TWINBLOCK_CO_RETURN_IF_ERROR(co_await rollback_guard_.verify_replicas(io));
     needs_version = false;
-    if (base != nullptr && base->salvage_epoch != group_->get_last_salvage_epoch()) {
+    if (base != nullptr &&
+        (base->salvage_epoch != group_->get_last_salvage_epoch() ||
+         (write_order_.has_failed_write() && base->epoch != group_->get_membership().epoch))) {
       TWINBLOCK_CO_RETURN_IF_ERROR(co_await verify_base(io, *base, data));
       continue;
     }
@@ -120,6 +136,7 @@ Task<Status> GroupChannel::write_exclusively(const IoContext& io, BlockRange ran
     fan_out.send_write(Opcode::kWrite);
     Status status = co_await fan_out;
     if (status.is_ok()) status = co_await complete_write(context, fan_out, write, rollback_guard_);
+    if (status.is_ok()) order_entry->mark_acknowledged();
     // R5: a lost block refuses a token of an earlier epoch, so later writes need a new one.
     const Token token = write.runs.front().version.get_token();
     const bool is_token_refused =
@@ -143,6 +160,7 @@ Task<Status> GroupChannel::update_block(const IoContext& io, BlockUpdate update)
 
   // A miscompare is confirmed by a read, because a fenced attachment's cache is out of date.
   const Epoch salvage_epoch = group_->get_last_salvage_epoch();
+  const Epoch epoch = group_->get_membership().epoch;
   Buffer block = io_state_.written_blocks.take_block(update.range, salvage_epoch);
   if (block.empty() || !apply_update(update, block)) {
     const ReadKind kind =
@@ -150,11 +168,17 @@ Task<Status> GroupChannel::update_block(const IoContext& io, BlockUpdate update)
     RunBuffer base;
     TWINBLOCK_CO_RETURN_IF_ERROR(co_await read_in_any_epoch(io, update.range, kind, base));
     TWINBLOCK_CO_RETURN_IF_ERROR(merge_update(update, base, block));
-    if (is_redundant_zero_update(update, base)) co_return Status();
+    if (is_redundant_zero_update(update, base)) {
+      if (!write_order_.has_failed_write() ||
+          !may_be_replaced_by_recovery(base, group_->get_membership().epoch))
+        co_return Status();
+      UpdateBase zeros{update, std::move(block), salvage_epoch, epoch};
+      co_return co_await write_exclusively(io, update.range, {}, false, &zeros);
+    }
   } else {
     mark_coverage("client_cached_base");
   }
-  UpdateBase base{update, Buffer(ByteSpan(block)), salvage_epoch};
+  UpdateBase base{update, Buffer(ByteSpan(block)), salvage_epoch, epoch};
   local_lock.merge_waiting_updates(block);
   TWINBLOCK_CO_RETURN_IF_ERROR(co_await write_exclusively(io, update.range, block, false, &base));
   local_lock.complete_merged_updates();

@@ -40,11 +40,13 @@ class GroupChannel {
   Task<Status> read_in_any_epoch(const IoContext& io, BlockRange range, ReadKind kind, RunBuffer& result);
   bool has_exclusive_token() const;
   Task<Status> acquire_exclusive_token(const IoContext& io, SegmentId segment);
+  Version take_exclusive_version(bool is_zero_update);
   // What a partial write has assumed about its block.
   struct UpdateBase {
     const BlockUpdate& update;
     Buffer updated_block;  // The base with only `update` applied.
     Epoch salvage_epoch;   // The group's last when the base was valid.
+    Epoch epoch;           // In which the base was valid.
   };
   Task<Status> verify_base(const IoContext& io, UpdateBase& base, ByteSpan written_block);
   Task<Status> write_exclusively(const IoContext& io, BlockRange range, ByteSpan data, bool needs_local_lock,
@@ -53,6 +55,7 @@ class GroupChannel {
   AttachmentIoState& io_state_;
   std::shared_ptr<MirrorGroup> group_;
   Version last_exclusive_version_;
+  Version last_zero_update_version_;
   WriteOrder write_order_;
   LocalBlockLocks local_locks_;
   RollbackGuard rollback_guard_;

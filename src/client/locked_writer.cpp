@@ -148,7 +148,7 @@ Task<Status> LockedWriter::run_update(const IoContext& io, const BlockUpdate& up
   struct SentWrite {
     Version base_version;
     Version own_version;
-    Buffer block;
+    Buffer block;  // Empty for zeros.
   };
   std::optional<SentWrite> sent;  // A write whose lock was lost, and whose outcome is unknown.
   Environment& environment = io.get_environment();
@@ -181,7 +181,7 @@ Task<Status> LockedWriter::run_update(const IoContext& io, const BlockUpdate& up
 
     const Version base_version = read.get_version();
     if (sent && base_version == sent->own_version && !read.content.runs.front().has_flag(kRunLost)) {
-      if (read.content.runs.front().has_data()) {
+      if (read.content.runs.front().has_data() || sent->block.empty()) {
         mark_coverage("l4_done");
         co_return Status();
       }
@@ -195,7 +195,12 @@ Task<Status> LockedWriter::run_update(const IoContext& io, const BlockUpdate& up
       if (sent) mark_coverage("l4_redo");
       sent = {base_version, {base_version.major, to_integer(read.token)}};  // L2
       TWINBLOCK_CO_RETURN_IF_ERROR(merge_update(update, read.content, sent->block));
-      if (is_redundant_zero_update(update, read.content)) co_return Status();
+      if (is_redundant_zero_update(update, read.content)) {
+        if (!may_be_replaced_by_recovery(read.content, context.members.epoch)) co_return Status();
+        // Adjacent blocks get the same version, so that they share a map entry.
+        sent->own_version.minor = to_integer(make_token(context.members.epoch, 0));
+        sent->block.clear();
+      }
     }
 
     VersionedWrite write(update.range, sent->block);

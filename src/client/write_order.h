@@ -18,10 +18,12 @@ class WriteOrder {
     Entry& operator=(const Entry&) = delete;
     // Writes mostly end in order, so this visits few entries.
     ~Entry() {
+      order_.has_failed_write_ |= !is_acknowledged_;
       for (auto earlier = order_.entries_.begin(); &*earlier != this; ++earlier)
         earlier->has_ended_overwrite_ |= is_overlapping(range_, earlier->range_);
     }
 
+    void mark_acknowledged() { is_acknowledged_ = true; }
     // Whether an overlapping write, ended or not, has taken a higher version.
     bool may_be_overwritten() const {
       return has_ended_overwrite_ ||
@@ -33,10 +35,15 @@ class WriteOrder {
     WriteOrder& order_;
     BlockRange range_;
     bool has_ended_overwrite_ = false;
+    bool is_acknowledged_ = false;
   };
+
+  // R11: recovery may still apply such a write.
+  bool has_failed_write() const { return has_failed_write_; }
 
  private:
   IntrusiveList<Entry> entries_;
+  bool has_failed_write_ = false;
 };
 
 }  // namespace twinblock
