@@ -17,7 +17,7 @@ because a commit there would change the sequence that witnesses compare.
 
 ## Tests
 
-`TransientFaultTest.LastCommitReturnsAfterAFaultThatOutlastsAStart` and `RecoveryTest.TornBlockReturnsWhenItsFaultEnds`.
+`TransientFaultTest.LastCommitReturnsAfterAFaultThatOutlastsAStart` and `TransientTornBlockTest.TornBlockReturnsWhenItsFaultEnds`.
 
 ## Cost and limits
 

@@ -140,6 +140,13 @@ Task<Buffer> BlockReader::read_torn_data(TornBlock block) {
   co_return data;
 }
 
+void BlockReader::reset_reread_delays(GroupId group_id) {
+  state_.map.get_damage_marks().reset_reread_times(group_id);
+  for (const TornBlock& block : state_.map.get_torn_blocks().list_blocks()) {
+    if (block.segment.group_id == group_id) torn_reread_times_.erase(block.data_sector);
+  }
+}
+
 void BlockReader::overlay_torn_blocks(BlockRange range, ReadMode mode, RunBuffer& result,
                                       ExtentList& extents) {
   RunList& runs = result.runs;

@@ -150,6 +150,13 @@ class LogStructuredStore final : public BlockStore {
     return state_.map.get_damage_marks().list_blocks(previous, max_count);
   }
 
+  bool has_damaged_data(SegmentId segment, BlockRun run) override {
+    run.flags &= ~kRunDamaged;
+    return state_.map.get_damage_marks().is_marked(segment, run);
+  }
+
+  void reset_reread_delays(GroupId group_id) override { reader_.reset_reread_delays(group_id); }
+
   Task<> verify_recovery_metadata(ReadPacer pace_read) override {
     return verifier_.verify_recovery_metadata(std::move(pace_read));
   }

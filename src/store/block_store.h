@@ -122,6 +122,10 @@ class BlockStore {
                                         RunBuffer& result) = 0;
   // The blocks after `previous` that have failed their checksum on this drive, in ascending order.
   virtual std::vector<BlockRange> list_damaged_blocks(BlockRange previous, size_t max_count) = 0;
+  // Whether `run` is damaged, but this drive still has its data, which a later read may find intact.
+  virtual bool has_damaged_data(SegmentId segment, BlockRun run) = 0;
+  // The next read of each damaged or torn block of the group tries its data, however recently one has failed.
+  virtual void reset_reread_delays(GroupId group_id) = 0;
   // Reads the superblocks, the checkpoint and the log tail, and replaces them all if one is damaged.
   virtual Task<> verify_recovery_metadata(ReadPacer pace_read) = 0;
   // R10: blocks that are still suspect because of a damaged map page return, if that page is intact again.

@@ -203,6 +203,7 @@ Task<bool> Replica::prepare_service(ReplicaContext& context) {
     // A former replica has not held its locks throughout (L4).
     if (phase == pb::GROUP_PHASE_SALVAGING) locks_.release_all();
     if (has_damage()) co_await prepare_damaged_replica(context);
+    if (phase == pb::GROUP_PHASE_SALVAGING) drive_.check_result(co_await prepare_salvage_source(context));
   } else if (phase == pb::GROUP_PHASE_MERGING) {
     if (has_damage() && does_merge_rely_on_own_map(context)) transition_to(DamageState::kUnhandled);
   } else if (context.get_own_replica().join_epoch() != applied_join_epoch_) {
@@ -514,7 +515,7 @@ void Replica::add_to_heartbeat(pb::ShardHeartbeat& heartbeat,
                                std::map<AttachmentId, TimePoint>& grant_times) {
   if (!unreadable_blocks_.is_empty()) {
     pb::UnreadableBlocks& report = *heartbeat.add_unreadable_blocks() =
-        unreadable_blocks_.make_report(shard_.volumes);
+        unreadable_blocks_.make_report(shard_.volumes, drive_.get_store());
     report.set_group_id(to_integer(group_id_));
     report.set_drive_uuid(drive_.get_store().get_identity().drive_uuid);
   }

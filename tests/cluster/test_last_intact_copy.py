@@ -1,5 +1,7 @@
 """Faults beside the only intact copy of a block."""
 
+import pytest
+
 from drive_support import find_offset, flip_bit, read_block
 from frontend_support import connect_nbd
 from half_write_support import write_to_one_mirror
@@ -122,7 +124,8 @@ def start_drain_with_damage(cluster, drained_id, corrupt_id, expected_block):
     path = cluster.get_drive_path(drained_id)
     offset_bytes = find_offset(path, expected_block)
     flip_bit(path, offset_bytes)
-    flip_block_bit(cluster, corrupt_id, expected_block)
+    mirror_path = cluster.get_drive_path(corrupt_id)
+    flip_bit(mirror_path, find_offset(mirror_path, expected_block))
     first_epoch = get_group(cluster)["epoch"]
     cluster.run("target", "drain", drained_id, no_wait=True)
 
@@ -146,11 +149,13 @@ def test_block_returns_after_a_transient_fault_during_a_drain(start_cluster):
     cluster.verify_volume("data")
 
 
-@known_issue("the removal of a surplus replica prefers a draining drive, although it has damaged blocks")
-def test_block_returns_after_a_transient_fault_and_a_mirror_restart_during_a_drain(start_cluster):
+@pytest.mark.parametrize("is_mirror", [False, True], ids=["draining_drive", "mirror"])
+def test_block_returns_after_a_transient_fault_and_a_mirror_restart_during_a_drain(start_cluster, is_mirror):
     cluster, (drained_id, corrupt_id) = start_with_one_group(start_cluster, targets=3)
     expected_block = make_block("data", 100)
-    offset_bytes = start_drain_with_damage(cluster, drained_id, corrupt_id, expected_block)
+    path = cluster.get_drive_path(corrupt_id if is_mirror else drained_id)
+    offset_bytes = find_offset(path, expected_block)
+    start_drain_with_damage(cluster, drained_id, corrupt_id, expected_block)
     cluster.kill(corrupt_id)
     cluster.wait_until_removed(corrupt_id, "data")
     wait_until(lambda: len(list_replicas(cluster, "in_sync")) == 2, "the replacement")
@@ -160,8 +165,7 @@ def test_block_returns_after_a_transient_fault_and_a_mirror_restart_during_a_dra
         "the rejoin",
     )
     wait_until(lambda: len(get_group(cluster)["replicas"]) == 2, "the removal of the surplus replica")
-    flip_bit(cluster.get_drive_path(drained_id), offset_bytes)
+    flip_bit(path, offset_bytes)
     with open_volume(cluster, "data") as handle:
         assert read_block(handle, 101) == make_block("data", 101)
-        with expect_defect():
-            wait_until(lambda: read_block(handle, 100) == expected_block, "the intact block", 3)
+        wait_until(lambda: read_block(handle, 100) == expected_block, "the intact block", 20)

@@ -35,7 +35,6 @@ def test_only_copy_keeps_the_blocks_of_a_page_whose_fault_has_ended(start_cluste
         assert block == make_block("data", 0)
 
 
-@known_issue("a salvage does not read blocks again that are marked as damaged")
 def test_salvage_keeps_a_block_whose_fault_has_ended(start_cluster):
     cluster, (stopped_id, damaged_id) = start_with_stored_maps(start_cluster, targets=2)
     cluster.run("target", "stop", stopped_id)
@@ -50,6 +49,4 @@ def test_salvage_keeps_a_block_whose_fault_has_ended(start_cluster):
     cluster.run("volume", "salvage", "data", assume_lost=stopped_id)
     with open_volume(cluster, "data") as handle:
         assert read_block(handle, LAST_BLOCK - 1) == make_block("data", LAST_BLOCK - 1)
-        block = read_block(handle, LAST_BLOCK)
-    with expect_defect():
-        assert block == expected_block
+        assert read_block(handle, LAST_BLOCK) == expected_block

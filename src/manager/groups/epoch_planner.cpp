@@ -339,6 +339,7 @@ class EpochPlanner {
         return other != assignment && share_rack(*other->drive, drive);
       });
       return std::tuple(!assignment->stored->has_unique_content(), &drive == leaving_drive,
+                        count_dataless_blocks(group_, drive),
                         drive.stored->is_draining() || drive.stored->is_slow(), shares_rack);
     };
     while (std::ssize(assignments) > group_.get_copy_count())

@@ -84,6 +84,13 @@ bool holds_last_damaged_copy(const Group& group, const Drive& drive) {
          });
 }
 
+uint32_t count_dataless_blocks(const Group& group, const Drive& drive) {
+  for (const pb::UnreadableBlocks* report : list_member_reports(group)) {
+    if (report->drive_uuid() == drive.get_uuid()) return report->dataless_block_count();
+  }
+  return 0;
+}
+
 bool has_move_found_damage(const Group& group) {
   const GroupMetadata& metadata = *group.stored;
   // The destination reports a block with its completion, and the source may do so later.

@@ -26,6 +26,9 @@ bool needs_former_replica(const Group& group);
 // Whether a running member on `drive` has damaged blocks that no replica could restore. A later read there
 // may succeed, but a copy does not carry their bytes, so the replica must not move.
 bool holds_last_damaged_copy(const Group& group, const Drive& drive);
+// The unreadable blocks of which the member on `drive` has only the version, and so can never supply the
+// data.
+uint32_t count_dataless_blocks(const Group& group, const Drive& drive);
 // Whether a running move has found such blocks. Its destination then leaves instead of its source.
 bool has_move_found_damage(const Group& group);
 // Call for each assignment before `next` becomes active.

@@ -32,6 +32,12 @@ void DamageMarks::erase_marks(const BlockRange& range) {
                marks_.lower_bound({range.segment, range.get_end_block()}));
 }
 
+void DamageMarks::reset_reread_times(GroupId group_id) {
+  for (auto& [key, mark] : marks_) {
+    if (key.first.group_id == group_id) mark.reread_time = TimePoint::min();
+  }
+}
+
 std::vector<uint32_t> DamageMarks::list_due_blocks(const BlockRange& range, TimePoint now) const {
   std::vector<uint32_t> blocks;
   const auto end = marks_.lower_bound({range.segment, range.get_end_block()});

@@ -27,6 +27,7 @@ class DamageMarks {
   // Beyond a limit this erases another mark, which the next read of its block restores.
   void set_mark(const SegmentId& segment, uint32_t block, Version version, TimePoint reread_time);
   void erase_marks(const BlockRange& range);
+  void reset_reread_times(GroupId group_id);
   // Returns the marked blocks of `range` whose reread_time has passed.
   std::vector<uint32_t> list_due_blocks(const BlockRange& range, TimePoint now) const;
   // Returns the marked blocks that follow `previous`.

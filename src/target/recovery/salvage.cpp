@@ -262,6 +262,26 @@ Task<Status> store_lost_runs(ReplicaContext& context, SegmentId segment, RunSpan
   co_return co_await context.store_dataless_runs(segment, runs);
 }
 
+// R4: the fault of a damaged block may have ended. Returns whether a block of `lost_runs` is intact again on
+// a source.
+Task<Result<bool>> reread_damaged_blocks(ReplicaContext& context, SegmentId segment,
+                                         const std::vector<RunBuffer>& lists, RunSpan lost_runs) {
+  bool has_intact_block = false;
+  for (int index = 0; index < std::ssize(lists); ++index) {
+    RunCursor lost_cursor(lost_runs);
+    for (const BlockRun& run : lists[index].runs) {
+      if (!run.has_flag(kRunDamaged) ||
+          !lost_cursor.get_run(run.first_block, run.first_block + 1).has_flag(kRunLost))
+        continue;
+      const auto content =
+          co_await context.read_source(index, {segment, run.first_block, 1}, ReadMode::kData);
+      if (!content.is_ok()) co_return content.get_status();
+      has_intact_block |= !content->data.empty();
+    }
+  }
+  co_return has_intact_block;
+}
+
 // Salvages a prefix of `window`, and returns its length.
 Task<Result<uint32_t>> salvage_window(ReplicaContext& context, BlockRange window,
                                       LostRangeList& lost_ranges) {
@@ -279,6 +299,10 @@ Task<Result<uint32_t>> salvage_window(ReplicaContext& context, BlockRange window
         co_await find_page_sources(context, window.segment, to_span(lists[context.replica_index].runs));
   if (!page_sources.is_ok()) co_return page_sources.get_status();
   SalvagePlan plan = plan_window(context, window, lists, *page_sources);
+  const Result<bool> is_plan_outdated =
+      co_await reread_damaged_blocks(context, window.segment, lists, to_span(plan.lost_runs));
+  if (!is_plan_outdated.is_ok()) co_return is_plan_outdated.get_status();
+  if (*is_plan_outdated) co_return uint32_t{0};
   // R9: only an operator gives up a block, which the absent replica may still have. A map repair has all
   // sources.
   context.has_unprovable_block = context.group.is_automatic_salvage() &&
@@ -329,6 +353,18 @@ Task<std::vector<pb::LostRange>> salvage_group(ReplicaContext& context) {
     }
   }
   co_return lost_ranges.take_ranges();
+}
+
+Task<Status> prepare_salvage_source(ReplicaContext& context) {
+  context.store.reset_reread_delays(context.get_group_id());
+  for (const TornBlock& torn : context.store.list_torn_blocks(context.get_group_id())) {
+    const Buffer data = co_await context.store.read_torn_data(torn);
+    if (data.empty()) continue;
+    RetainedBlock block{torn.run, data};
+    block.run.flags = kRunUnsettled;
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await context.restore_block(torn.segment, block));
+  }
+  co_return Status();
 }
 
 Task<pb::UnmirroredWrites> list_unmirrored_writes(BlockStore& store, GroupId group_id) {

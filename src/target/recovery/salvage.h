@@ -11,6 +11,8 @@ namespace twinblock {
 // Stores the highest version of each block that any replica of the salvage epoch holds, or marks the block as
 // lost if an acknowledged write may be missing from all of them. Returns the lost ranges.
 Task<std::vector<pb::LostRange>> salvage_group(ReplicaContext& context);
+// R7: restores the torn blocks whose fault has ended, and lets the salvage read each damaged block again.
+Task<Status> prepare_salvage_source(ReplicaContext& context);
 
 // The unsettled blocks of a replica that is about to serve alone. A later salvage must know of them.
 Task<pb::UnmirroredWrites> list_unmirrored_writes(BlockStore& store, GroupId group_id);

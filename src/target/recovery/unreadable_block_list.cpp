@@ -69,7 +69,7 @@ Task<> UnreadableBlockList::erase_readable_blocks(BlockStore& store) {
   }
 }
 
-pb::UnreadableBlocks UnreadableBlockList::make_report(const VolumeCatalog& volumes) const {
+pb::UnreadableBlocks UnreadableBlockList::make_report(const VolumeCatalog& volumes, BlockStore& store) const {
   pb::UnreadableBlocks report;
   LostRangeList ranges;
   for (const auto& [block, entry] : blocks_) {
@@ -79,7 +79,11 @@ pb::UnreadableBlocks UnreadableBlockList::make_report(const VolumeCatalog& volum
     if (report.block_count() < kMaxReportedBlockCount)
       ranges.add_blocks(block, *layout, volumes.get_size_bytes(volume_id) / kBlockSize);
     report.set_block_count(report.block_count() + 1);
-    if (entry.run.has_flag(kRunTorn)) report.set_torn_block_count(report.torn_block_count() + 1);
+    if (entry.run.has_flag(kRunTorn)) {
+      report.set_torn_block_count(report.torn_block_count() + 1);
+    } else if (!store.has_damaged_data(block.segment, entry.run)) {
+      report.set_dataless_block_count(report.dataless_block_count() + 1);
+    }
   }
   for (pb::LostRange& range : ranges.take_ranges()) *report.add_ranges() = std::move(range);
   return report;

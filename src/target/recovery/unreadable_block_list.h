@@ -34,7 +34,7 @@ class UnreadableBlockList {
   Task<Status> refresh_block(BlockStore& store, BlockRange block);
   Task<> erase_readable_blocks(BlockStore& store);
   // Without the ids of the group and the drive.
-  pb::UnreadableBlocks make_report(const VolumeCatalog& volumes) const;
+  pb::UnreadableBlocks make_report(const VolumeCatalog& volumes, BlockStore& store) const;
 
  private:
   static constexpr size_t kMaxBlockCount = 4096;
