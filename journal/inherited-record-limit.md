@@ -10,6 +10,12 @@
 client can reach the next export by a name that it has used. At first that held only in those two cases, and the simulator then found a failed discard in
 the renamed successor of a fenced export.
 
-**Test.** `test_export_that_no_earlier_client_can_reach_inherits_no_record` in `tests/cluster/test_resend_evidence.py`.
+That assumed that every client with records had left a restriction of its name. nbdkit leaves records and disconnects properly. Another tester, also a model,
+selected a renamed export by the empty name: the detach deleted the records, and the resend replaced another node's write. The daemon now saves which volumes
+have records that the empty name may reach, until those records are gone. A restriction of that name was rejected, because a clean run of nbdkit would take it
+from all other volumes.
 
-**Cost.** None.
+**Test.** `test_export_that_no_earlier_client_can_reach_inherits_no_record` in `tests/cluster/test_resend_evidence.py`, and
+`test_resend_by_the_empty_name_replaces_no_write_after_a_renamed_export`.
+
+**Cost.** One optional field of the saved state.

@@ -23,12 +23,12 @@ def start_proxy(cluster, listen_address, server_address):
     return proxy
 
 
-def start_nbd_server(cluster, daemon, program):
+def start_nbd_server(cluster, daemon, program, nbdkit_parameters=("export=volume",)):
     """The process serves the daemon's export on its own `socket_path`."""
     path = cluster.work_directory / "server.sock"
     image = f"driver=nbd,server.type=unix,server.path={daemon.socket_path},export=volume"
     arguments = {
-        "nbdkit": ["-f", "-U", path, "nbd", f"socket={daemon.socket_path}", "export=volume"],
+        "nbdkit": ["-f", "-U", path, "nbd", f"socket={daemon.socket_path}", *nbdkit_parameters],
         "qemu-nbd": ["--persistent", "--socket", path, "--export-name", "volume", "--image-opts", image],
         "qemu-storage-daemon": [
             f"--blockdev={image},node-name=volume",

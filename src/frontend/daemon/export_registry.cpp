@@ -303,7 +303,10 @@ Task<Status> ExportRegistry::close_frontends(Entry& entry) {
     nbd_connections_.close_connections(*exported);
     nvme_server_.get_connections().close_connections(*exported);
     remove_unreachable_writes(entry.record, *exported);
-    if (!exported->get_write_table().has_abandoned_entries()) platform_.remove_write_records(entry.record);
+    if (!exported->get_write_table().has_abandoned_entries()) {
+      platform_.remove_write_records(entry.record);
+      nbd_names_.clear_default_name_records(entry.record);
+    }
   }
   co_return status;
 }
@@ -322,8 +325,11 @@ Task<> ExportRegistry::release_nbd_name(Entry& entry, bool has_failed) {
   }
 
   if (exported != nullptr) entry.record.set_was_selected_as_default(exported->was_selected_as_default());
-  if (exported != nullptr && exported->has_blocking_records())
+  nbd_names_.record_selection(record);
+  if (exported != nullptr && exported->has_blocking_records()) {
     entry.record.set_nbd_client_loss(pb::NBD_CLIENT_LOSS_INTERRUPTED);
+    entry.record.set_was_selected_as_default(nbd_names_.has_default_name_records(record));
+  }
   using Successor = NbdNames::Successor;
   // F5 cannot recognize the writes that an interrupted client holds, because they may never have arrived.
   const bool may_hold_writes = record.nbd_client_loss() == pb::NBD_CLIENT_LOSS_INTERRUPTED &&

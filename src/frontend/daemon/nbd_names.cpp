@@ -21,10 +21,16 @@ bool NbdNames::requires_socket_file() const {
   });
 }
 
-// A client that has lost a connection by the empty name has left a restriction of it.
+// A client that has lost a connection by the empty name has left a restriction of it. A server whose
+// NBD_CMD_DISC confirms nothing has left only records.
 bool NbdNames::may_get_earlier_client(const pb::ExportRecord& record) const {
   return is_allowed(record.volume_name(), record) ||
-         (restrictions_.contains(kDefaultName) && is_allowed(kDefaultName, record));
+         ((restrictions_.contains(kDefaultName) || has_default_name_records(record)) &&
+          is_allowed(kDefaultName, record));
+}
+
+void NbdNames::record_selection(const pb::ExportRecord& record) {
+  if (record.was_selected_as_default()) default_name_volume_uuids_.insert(record.volume_uuid());
 }
 
 std::string NbdNames::select_name(const pb::ExportRecord& record) {
@@ -55,9 +61,13 @@ void NbdNames::restrict_selected_names(const pb::ExportRecord& record, Successor
 
 void NbdNames::save_state(pb::DaemonState& state) const {
   state.mutable_nbd_name_restrictions()->insert(restrictions_.begin(), restrictions_.end());
+  state.mutable_default_name_volume_uuids()->Assign(default_name_volume_uuids_.begin(),
+                                                    default_name_volume_uuids_.end());
 }
 
 void NbdNames::restore_state(const pb::DaemonState& state) {
+  default_name_volume_uuids_ = {state.default_name_volume_uuids().begin(),
+                                state.default_name_volume_uuids().end()};
   restrictions_ = {state.nbd_name_restrictions().begin(), state.nbd_name_restrictions().end()};
 }
 

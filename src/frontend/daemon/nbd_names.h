@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 
 #include "protocol/frontend.pb.h"
@@ -24,6 +25,15 @@ class NbdNames {
   bool is_allowed(const std::string& name, const pb::ExportRecord& record) const;
   // Whether a client of an earlier export can reconnect to that of `record`.
   bool may_get_earlier_client(const pb::ExportRecord& record) const;
+  // Call it at the end of each export. The write records that it leaves include those that it has inherited.
+  void record_selection(const pb::ExportRecord& record);
+  // Whether a client with write records of that volume may use the empty name.
+  bool has_default_name_records(const pb::ExportRecord& record) const {
+    return default_name_volume_uuids_.contains(record.volume_uuid());
+  }
+  void clear_default_name_records(const pb::ExportRecord& record) {
+    default_name_volume_uuids_.erase(record.volume_uuid());
+  }
   // Returns the volume's name if it is allowed, else one with the instance id.
   std::string select_name(const pb::ExportRecord& record);
   // Limits who gets `name` after the export of `record`. A name that two volumes have claimed selects
@@ -38,6 +48,7 @@ class NbdNames {
 
  private:
   std::map<std::string, pb::NbdNameRestriction> restrictions_;
+  std::set<std::string> default_name_volume_uuids_;
   bool has_renamed_export_ = false;
 };
 
