@@ -47,6 +47,3 @@ not built: clients would not see the crash until a new daemon starts.
 
 **A proxy that the daemon does not recognize.** Distrusting every such peer failed successive fio runs when the daemon was in a container, and was undone.
 Its read of a reply counts on an exclusive export.
-
-**A late resend of a command whose data never arrived.** Its record matches any data, and fails a resend only after an abort. It keeps its window, because
-otherwise nobody could write that range again.

@@ -108,8 +108,8 @@ bool Export::is_harmless(const WriteRecord& record) const {
 // A process can be paused for any time, and its records end with it.
 bool Export::can_expire(const WriteTable::Entry& entry) {
   const WriteRecord& record = writes_.get_record(entry);
-  return is_harmless(record) || record.matches_any_data() ||
-         (record.has_resend_window != 0 && entry.process_id == 0);
+  return is_harmless(record) ||
+         (record.has_resend_window != 0 && (entry.process_id == 0 || record.matches_any_data()));
 }
 
 void Export::limit_abandoned_writes() {

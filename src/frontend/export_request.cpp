@@ -351,6 +351,12 @@ Task<Status> ExportRequest::execute_resend(const Write& write, Operation& operat
     if (!status.is_ok()) mark_originals_matched(find_originals(write), write.range);
   }
   record_write_end(**entry, operation, status);
+  if (is_late && is_aborted && !export_.has_refused_late_resend_) {
+    spdlog::warn(
+        "export {}: failed a write of size_bytes={} at offset_bytes={}, because it may repeat an aborted write "
+        "of a lost connection. Such writes fail until the volume is detached and attached again",
+        export_.get_name(), write.range.size_bytes, write.range.offset_bytes);
+  }
   export_.has_refused_late_resend_ |= is_late && (is_aborted || status.get_code() == ErrorCode::kMiscompare);
   if (status.get_code() != ErrorCode::kMiscompare) co_return status;
   // A miscompare states that the original wrote nothing either.
@@ -402,14 +408,18 @@ void ExportRequest::close_lost_sessions(const Write& write) const {
   for (const ExportSession* session : sessions) session->get_transport().close_if_lost();
 }
 
-// A record that matches any data would make its range unwritable.
+// A record that matches any data fails a write only after an abort.
 bool ExportRequest::may_resend_late(const Entry* original) const {
   const WriteRecord& record = export_.writes_.get_record(*original);
-  return record.has_resend_window == 0 && !session_.has_resend_window() && !record.matches_any_data();
+  return record.has_resend_window == 0 && !session_.has_resend_window() &&
+         (!record.matches_any_data() || was_aborted(original));
 }
 
 bool ExportRequest::may_be_overtaken_resend(const Entry& original) const {
-  if (!export_.matched_record_deadline_ && export_.can_expire(original)) return false;
+  if (!export_.matched_record_deadline_) {
+    if (export_.can_expire(original)) return false;
+    if (export_.writes_.get_record(original).matches_any_data()) return may_resend_late(&original);
+  }
   return arrived_in_resend_window_ || session_.may_be_resending() || may_resend_late(&original);
 }
 

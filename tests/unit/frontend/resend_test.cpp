@@ -531,18 +531,27 @@ TEST_F(ResendTest, OnlyLinuxAndQemuHaveAResendWindow) {
   expect_applied_write();
 }
 
-using KnownIssueOfResends = ResendTest;
-
-TEST_F(KnownIssueOfResends, AbortCoversALateResendOfAWriteWhoseDataNeverArrived) {
-  first->session.set_peer_kind(PeerKind::kUnknown);
-  ExportRequest(first->session, 0).record_held_write(WriteRecord::Kind::kData, {0, kBlockSize});
-  ++volume->access_generation;
-  reconnect();
-  first->session.set_peer_kind(PeerKind::kUnknown);
-  ASSERT_EQ(write_bytes(*first, new_block), ErrorCode::kReservationConflict);
-  end_resend_window();
-  const ErrorCode result = write_bytes(*first, old_block);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result, ErrorCode::kReservationConflict), "result");
+TEST_F(ResendTest, AbortCoversALateResendOfAWriteWhoseDataNeverArrived) {
+  for (const bool is_range_known : {true, false}) {
+    replace_export(pb::ATTACHMENT_MODE_SHARED);
+    reconnect();
+    first->session.set_peer_kind(PeerKind::kUnknown);
+    if (is_range_known) {
+      ExportRequest(first->session, 0).record_held_write(WriteRecord::Kind::kData, {0, kBlockSize});
+    } else {
+      ExportRequest(first->session).record_unparsed_write(WriteRecord::Kind::kData);
+    }
+    ++volume->access_generation;
+    reconnect();
+    first->session.set_peer_kind(PeerKind::kUnknown);
+    ASSERT_EQ(write_bytes(*first, new_block), ErrorCode::kReservationConflict);
+    end_resend_window();
+    EXPECT_EQ(write_bytes(*first, old_block), ErrorCode::kReservationConflict);
+    simulation.run_for(Export::kMatchedRecordTimeout);
+    EXPECT_EQ(write_bytes(*first, make_random_bytes(kBlockSize)), ErrorCode::kReservationConflict);
+    second->session.set_peer_kind(PeerKind::kLinux);
+    EXPECT_EQ(write_bytes(*second, make_random_bytes(kBlockSize)), ErrorCode::kOk);
+  }
 }
 
 TEST_F(ResendTest, UnalignedEqualWriteRewritesEachOfItsBlocks) {
