@@ -27,3 +27,9 @@ file is removed. One optional field of the saved state.
 
 **Not fixed.** An unrecognized proxy, a server that disconnects properly, and a client that an earlier release had lost each have an expected failure. Renaming was
 built for the last two, and undone: a tester showed that it took the name after every upgrade, and after a read-only run of `qemu-nbd`.
+For the first, it took the name from fio when the daemon ran in a container.
+
+No narrower rule exists for the servers and proxies. `qemu-nbd` closes its clients before it sends `NBD_CMD_DISC`, so the daemon sees the same whether a client still holds a write or has
+left. After the next attach, a new server sends the volume's name and a write that no export has seen: an old client's in one history, a new client's in the other.
+A client can wait for any time, and a refusal fails the history with no fault. Renaming only after another node's attachment would still change the URI at each planned switchover.
+An earlier release saved the same state with and without a lost client, so the upgrade has the same two histories.

@@ -43,7 +43,8 @@ the daemon cannot tell a closed TCP socket from one of another network namespace
 the reply, the second A is a resend, and applying it shows A, B, A. If it has the reply, the second A is new, and must be applied. The bytes are the same, and
 no wait adds any. Recording more does not help, because the crash can fall between the delivery and its record. For a reply in flight to a remote client,
 the error is the only answer that is never wrong data. For a local one, a second process could keep the sockets for a last poll by the next daemon. That was
-not built: clients would not see the crash until a new daemon starts.
+not built: clients would not see the crash until a new daemon starts. It would also only narrow the case. The client's read leaves no trace but the state of the socket,
+which the client destroys when it sees the close, so a kill of both processes, as of their cgroup, gives the same two histories.
 
 **A proxy that the daemon does not recognize.** Distrusting every such peer failed successive fio runs when the daemon was in a container, and was undone.
 Its read of a reply counts on an exclusive export.

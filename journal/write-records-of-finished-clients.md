@@ -17,3 +17,10 @@ Expiring all records by age was rejected, because a paused client can resend at 
 At first the limit also removed the records of possible proxies, and all that an equal write had matched. A later review showed that either lets a resend through.
 Now only a direct client's delivered records, and matched ones that can fail nothing, are removed (`ExportMayNotEvictTheRecordOfAPossibleProxy`,
 `ExportFailsInsteadOfForgettingAWrite`). The others fail the export at [a higher limit](records-of-remote-hosts.md): after 2,048 connections through a proxy with 512 writes each.
+
+## Errors with no fault
+
+Another tester, also a model, got `EIO` on a shared export from successive jobs of one `fio --thread` process, and after an `nbdsh` with a piped standard input.
+Only the exit of a direct client removed such records: fio had not exited, and the pipe made `nbdsh` a possible proxy. libnbd completes a request as it reads the
+reply, so the close of a direct libnbd client now confirms the replies that it has read, and that pipe is ignored. Other programs may buffer a reply and drop it,
+so their records stay. `tests/cluster/test_libnbd_clients.py` shows both cases.

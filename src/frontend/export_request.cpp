@@ -353,7 +353,8 @@ Task<Status> ExportRequest::execute_resend(const Write& write, Operation& operat
   record_write_end(**entry, operation, status);
   if (is_late && is_aborted && !export_.has_refused_late_resend_) {
     spdlog::warn(
-        "export {}: failed a write of size_bytes={} at offset_bytes={}, because it may repeat an aborted write "
+        "export {}: failed a write of size_bytes={} at offset_bytes={}, because it may repeat an aborted "
+        "write "
         "of a lost connection. Such writes fail until the volume is detached and attached again",
         export_.get_name(), write.range.size_bytes, write.range.offset_bytes);
   }
@@ -503,7 +504,7 @@ Result<Entry*> ExportRequest::record_write_start(const Write& write, uint8_t fla
                                                  const WriteTable::Entries& originals) {
   // The result of a compare-and-write reveals earlier writes, and depends on its own place among them.
   const uint8_t read_flag = write.kind == Kind::kCompareAndWrite ? WriteRecord::kObserved : 0;
-  for (const Entry* other : find_overlapping_writes(write.range)) {
+  for (Entry* other : find_overlapping_writes(write.range)) {
     if (write.kind == Kind::kZeroes && export_.writes_.get_record(*other).kind == Kind::kZeroes) continue;
     if (write.kind == Kind::kData && std::ranges::count(originals, other) > 0) continue;
     // A resend on one connection can be read before its original on another.
@@ -517,6 +518,7 @@ Result<Entry*> ExportRequest::record_write_start(const Write& write, uint8_t fla
       other->session->poll_delivery();
     }
     export_.writes_.get_record(*other).flags |= WriteRecord::kOverwritten | read_flag;
+    if (read_flag != 0) other->is_observed_only_by_session = false;
     if (other->end_sequence == WriteTable::kNever) {
       const bool is_reading = export_.writes_.get_record(*other).kind == Kind::kCompareAndWrite;
       flags |= is_reading ? kConflictFlags : uint8_t{WriteRecord::kOverwritten};
@@ -576,16 +578,18 @@ void ExportRequest::record_write_end(Entry& entry, const Operation& operation, c
 
 void ExportRequest::record_read(const ByteRange& range, const Operation& operation) {
   const ExportSession* polled_session = nullptr;
-  for (const Entry* entry : find_overlapping_writes(range)) {
+  for (Entry* entry : find_overlapping_writes(range)) {
     // A poll may have removed `entry`. Its record is then unused, and its flags have no effect.
     uint8_t& flags = export_.writes_.get_record(*entry).flags;
-    if ((flags & WriteRecord::kObserved) != 0 ||
+    if (((flags & WriteRecord::kObserved) != 0 && !entry->is_observed_only_by_session) ||
         entry->replacement_sequence < operation.get_start_sequence()) {
       continue;
     }
     if (entry->session != nullptr && entry->reply_number != WriteTable::kNever) {
-      // Whoever receives this read's data has received the earlier replies of its session.
-      if (entry->session == &session_) continue;
+      // Whoever receives this read's data has received the earlier replies of its session. But nbdkit can
+      // serve several clients through one.
+      if (entry->session == &session_ && session_.peer_kind_ != PeerKind::kNbdkit) continue;
+      entry->is_observed_only_by_session = entry->session == &session_;
       if (std::exchange(polled_session, entry->session) != entry->session) entry->session->poll_delivery();
     }
     flags |= WriteRecord::kObserved;

@@ -30,6 +30,15 @@ bool ExportSession::update_access() {
   return std::exchange(access_generation_, generation) < generation || was_preempted;
 }
 
+void ExportSession::record_disconnect() {
+  if (peer_kind_ != PeerKind::kNbdkit) return confirm_all_replies();
+  // With no fault, a client's reads of its own writes must not fail the next client.
+  for (const WriteTable::Entry& entry : answered_writes_) {
+    if (entry.is_observed_only_by_session)
+      export_->writes_.get_record(entry).flags &= ~WriteRecord::kObserved;
+  }
+}
+
 void ExportSession::set_peer_process(const PeerProcess& process) {
   peer_process_ = process;
   set_peer_kind(process.get_kind());
@@ -150,11 +159,12 @@ void ExportSession::poll_delivery() {
 void ExportSession::poll_final_delivery() {
   poll_delivery();
   if (may_be_proxy()) return;
+  const bool is_libnbd_client = peer_process_ && peer_process_->is_libnbd_client();
   for (WriteTable::Entry* entry : list_delivered_writes()) {
     WriteRecord& record = export_->writes_.get_record(*entry);
     record.was_delivered = record.has_resend_window = 1;
-    // It would fail the next equal write, whose record would fail the one after that.
-    if (trusts_delivery() && (record.flags & WriteRecord::kAborted) != 0)
+    // An aborted write would fail the next equal one, whose record would fail the one after that.
+    if (is_libnbd_client || (trusts_delivery() && (record.flags & WriteRecord::kAborted) != 0))
       export_->writes_.remove_entry(*entry);
   }
 }

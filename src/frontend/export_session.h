@@ -61,9 +61,7 @@ class ExportSession : public AutoUnlinkHook {
     if (!ignores_delivery_) confirm_all_replies();
   }
   // The peer has stated that it ends the session.
-  void record_disconnect() {
-    if (peer_kind_ != PeerKind::kNbdkit) confirm_all_replies();
-  }
+  void record_disconnect();
   void set_peer_kind(PeerKind kind) {
     peer_kind_ = kind;
     ignores_delivery_ = may_be_proxy();

@@ -37,6 +37,12 @@ bool has_option(const ProcessImage& image, std::string_view name) {
                              [&](const std::string& argument) { return argument.starts_with(name); });
 }
 
+// nbdsh runs `python3 -mnbd`, whose standard input has commands and no client.
+bool is_command_input(const ProcessImage& image, const ProcessChannel& channel) {
+  return image.arguments.size() > 1 && image.arguments[1] == "-mnbd" && channel.descriptor == STDIN_FILENO &&
+         channel.kind == ProcessChannel::Kind::kOther;
+}
+
 // An emulator starts an NBD server only by a monitor command, so such a listener belongs to something else.
 bool is_on_command_line(const ProcessImage& image, const ProcessChannel& listener) {
   for (size_t index = 1; index < image.arguments.size(); ++index) {
@@ -129,7 +135,8 @@ std::optional<PeerKind> PeerProcess::inspect_channels() {
     return channel.kind != Kind::kOther;
   });
   if (program_ == Program::kEmulator) return is_server ? PeerKind::kQemuServer : PeerKind::kQemuClient;
-  if (channels->empty()) return PeerKind::kDirectClient;
+  if (channels->empty() || (channels->size() == 1 && is_command_input(image_, channels->front())))
+    return PeerKind::kDirectClient;
   if (program_ == Program::kLibnbd) return is_server ? PeerKind::kNbdServer : PeerKind::kNbdClient;
   return is_server ? PeerKind::kProxy : PeerKind::kNbdClient;
 }

@@ -59,6 +59,8 @@ class PeerProcess {
 
   int get_id() const { return process_id_; }
   PeerKind get_kind() const { return kind_; }
+  // A direct client whose library completes a request as it reads the reply. fio and nbdcopy use it too.
+  bool is_libnbd_client() const { return kind_ == PeerKind::kDirectClient && program_ != Program::kOther; }
   // A client can become a server at any time, and then counts as one for good. Returns false if the process
   // is exiting or cannot be inspected any more.
   bool update_kind();

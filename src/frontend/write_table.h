@@ -118,6 +118,7 @@ class WriteTable {
     uint32_t checksum = 0;
     ExportSession* session = nullptr;  // Null once abandoned.
     uint32_t client_id = 0;
+    bool is_observed_only_by_session = false;
     int process_id = 0;                 // Of the client, if nobody can resend the write after its exit.
     uint64_t reply_number = kNever;     // Counts the replies of `session`.
     uint64_t reply_end_bytes = kNever;  // In the output of `session`.

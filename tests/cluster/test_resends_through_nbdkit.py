@@ -38,3 +38,25 @@ def test_resend_by_the_empty_name_replaces_no_write_after_a_renamed_export(clust
     client = PipelinedNbdClient(daemon.socket_path, "")
     assert client.write_bytes(OLD_BLOCK) == errno.EIO
     assert client.read_bytes() == NEW_BLOCK
+
+
+def test_resend_replaces_no_write_of_another_client_of_a_killed_server(cluster):
+    export = cluster.serve(cluster.create_volume("volume"))
+    server = start_nbd_server(cluster, export, "nbdkit", ["export=volume", "shared=true"])
+    abandon_write(server.socket_path, OLD_BLOCK)
+    read_and_overwrite(server)
+    server.kill()
+    client = PipelinedNbdClient(export.socket_path)
+    assert client.write_bytes(OLD_BLOCK) == errno.EIO
+    assert client.read_bytes() == NEW_BLOCK
+
+
+def test_read_of_its_own_write_fails_no_later_client_after_a_disconnect(cluster):
+    server = start_nbd_server(cluster, cluster.serve(cluster.create_volume("volume")), "nbdkit")
+    client = PipelinedNbdClient(server.socket_path)
+    assert client.write_bytes(OLD_BLOCK) == 0
+    assert client.read_bytes() == OLD_BLOCK
+    assert client.write_bytes(NEW_BLOCK) == 0
+    client.close()
+    wait_until(lambda: not has_connection(server), "the disconnect of nbdkit")
+    assert PipelinedNbdClient(server.socket_path).write_bytes(OLD_BLOCK) == 0
