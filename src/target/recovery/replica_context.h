@@ -72,6 +72,7 @@ struct ReplicaContext {
   bool are_mirrors_full =
       false;  // E4: no other replica can complete the merge. It keeps is_out_of_space set.
   uint32_t disproved_source_mask = 0;  // See pb::CopyComplete.
+  std::set<VolumeId> disproved_volume_ids{};
   uint32_t rolled_back_source_mask = 0;
   bool has_unprovable_block = false;                             // R9: the automatic salvage has stopped.
   std::function<void(const SegmentId&, RunSpan)> copy_observer;  // Called before runs are stored.
