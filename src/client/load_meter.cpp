@@ -1,5 +1,6 @@
 #include "client/load_meter.h"
 
+#include <numeric>
 #include <utility>
 
 namespace twinblock {
@@ -37,8 +38,12 @@ void LoadMeter::add_to_report(AttachmentId attachment_id, VolumeId volume_id, pb
   load.set_read_bytes(std::exchange(byte_counts_[0], 0));
   load.set_written_bytes(std::exchange(byte_counts_[1], 0));
   load.set_max_latency_us(std::exchange(max_latency_, {}) / 1us);
-  load.set_first_latency_bucket(first - bucket_counts_.begin());
-  load.mutable_latency_counts()->Add(first, end);
+  // With few samples over a wide range, most counts would be zero.
+  auto* const first_counted = std::accumulate(first, end, int64_t{2}) < end - first ? end - 1 : first;
+  for (const auto* count = first; count != first_counted; ++count)
+    load.mutable_lower_latency_buckets()->append(*count, static_cast<char>(count - bucket_counts_.begin()));
+  load.set_first_latency_bucket(first_counted - bucket_counts_.begin());
+  load.mutable_latency_counts()->Add(first_counted, end);
   std::fill(first, end, 0);
 }
 

@@ -26,6 +26,8 @@ void LoadSum::add_latencies(const pb::VolumeLoad& load) {
   size_t index = load.first_latency_bucket();
   TWINBLOCK_CHECK(index + load.latency_counts_size() <= kLatencyBucketCount);
   for (const uint32_t count : load.latency_counts()) bucket_counts_[index++] += count;
+  for (const char bucket : load.lower_latency_buckets())
+    ++bucket_counts_[std::min<size_t>(static_cast<uint8_t>(bucket), kLatencyBucketCount - 1)];
 }
 
 void LoadSum::add_sum(const LoadSum& other) {

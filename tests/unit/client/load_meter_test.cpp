@@ -58,5 +58,30 @@ TEST_F(LoadMeterTest, StallIsReportedBeforeItEnds) {
   EXPECT_EQ(take_load().p99_us(), 2'000'000);
 }
 
+TEST_F(LoadMeterTest, ReportOfFewRequestsDoesNotGrowWithTheirLatencyRange) {
+  const auto get_report_size = [&](Duration max_latency) {
+    run_ticks(1, 4, false);
+    meter_.record_completion(true, 4096, max_latency);
+    pb::PeerReport report;
+    meter_.add_to_report(AttachmentId{1}, VolumeId{1}, report);
+    return report.ByteSizeLong();
+  };
+  const size_t narrow_size = get_report_size(100us);
+  EXPECT_LE(get_report_size(1s), narrow_size + 10);
+}
+
+TEST_F(LoadMeterTest, FastRequestsOfSparseReportsCountTowardsTheP99) {
+  manager::LoadSum sum;
+  for (const Duration last_latency : {Duration(100us), Duration(1s)}) {
+    run_ticks(1, 60, false);
+    meter_.record_completion(true, 4096, last_latency);
+    pb::PeerReport report;
+    meter_.add_to_report(AttachmentId{1}, VolumeId{1}, report);
+    sum.add_latencies(report.volume_loads(0));
+  }
+  EXPECT_NEAR(sum.get_load().p99_us(), 100, 13);
+  EXPECT_EQ(sum.get_load().max_latency_us(), 1'000'000);
+}
+
 }  // namespace
 }  // namespace twinblock
