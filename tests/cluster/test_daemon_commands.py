@@ -4,15 +4,15 @@ import pytest
 
 from frontend_support import Daemon, connect_nbd, run_program
 from harness.machine import TWINBLOCK, wait_until
+from nvme_queue_support import HOST_NQN, NvmeQueue, get_nvme_endpoint
 from operations_support import assert_refused
-from test_resent_writes import HOST_NQN, NvmeQueue
 
 BLOCK = b"x" * 4096
 
 
 class NvmeHost:
     def __init__(self, export, host_id):
-        address = int(export["nvme_address"].rpartition(":")[2]), export["subsystem_nqn"]
+        address = get_nvme_endpoint(export)
         self.admin_queue = NvmeQueue(*address, 0, 0xFFFF, host_id)
         self.io_queue = NvmeQueue(*address, 1, self.admin_queue.controller_id, host_id)
 

@@ -1,7 +1,6 @@
 """A node daemon that replaces an earlier release, whose saved state lacks facts that later rules need."""
 
 import contextlib
-import json
 import os
 import signal
 import struct
@@ -13,8 +12,9 @@ from frontend_support import Daemon, connect_nbd
 from harness.known_issue import expect_defect, known_issue
 from harness.machine import TWINBLOCK, wait_until
 from harness.releases import all_releases
+from nvme_queue_support import connect_queues, serve_nvme
 from operations_support import assert_refused
-from test_resent_writes import HOST_NQN, NvmeQueue, start_write, wait_for_reply
+from test_resent_writes import start_write, wait_for_reply
 from test_upgrade import install_binary, is_upgraded
 
 pytestmark = all_releases
@@ -65,11 +65,7 @@ def test_queued_write_does_not_outlast_a_reservation_during_the_reload(cluster):
     server = cluster.serve("first", node="upgraded", mode="shared", source_host=NODE_HOST)
     handle = connect_nbd(server.get_uri())
     install_binary(cluster, TWINBLOCK)
-    other = cluster.serve("first", node="other", mode="shared", nvme_tcp=0, nvme_host_nqn=HOST_NQN, json=True)
-    export = json.loads(wait_until(other.stdout_path.read_text, "the endpoints"))
-    address = int(export["nvme_address"].rpartition(":")[2]), export["subsystem_nqn"]
-    admin_queue = NvmeQueue(*address, 0, 0xFFFF)
-    queue = NvmeQueue(*address, 1, admin_queue.controller_id)
+    _admin_queue, queue = connect_queues(serve_nvme(cluster, "first", node="other", mode="shared"))
     register, acquire, release, write_exclusive = 0x0D, 0x11, 0x15, (1 << 8, 0, 0)
     assert queue.execute_command(register, (0, 0, 0), struct.pack("<QQ", 0, 1))[0] == "ok"
 

@@ -1,7 +1,6 @@
 """Writes that an NBD client sends again, or was told had failed (rules F4 and F5)."""
 
 import contextlib
-import json
 import select
 import socket
 import struct
@@ -13,10 +12,11 @@ import pytest
 
 from frontend_support import Daemon, connect_nbd
 from harness.machine import REPOSITORY_DIRECTORY, wait_until
+from nvme_queue_support import connect_queues, serve_nvme
 
 sys.path.append(str(REPOSITORY_DIRECTORY / "tests/independent"))
 
-from queues import HOST_NQN, NbdQueue, NvmeQueue  # noqa: E402
+from queues import NbdQueue  # noqa: E402
 
 OLD_BLOCK, NEW_BLOCK = b"o" * 4096, b"n" * 4096
 NBD_REPLY_MAGIC = struct.pack(">I", 0x67446698)
@@ -192,13 +192,7 @@ def test_write_that_the_end_of_an_export_failed_is_not_executed(cluster, daemon,
 
 @pytest.mark.parametrize("is_resent", [False, True])
 def test_write_in_the_socket_of_a_paused_node_does_not_outlast_a_reservation(cluster, daemon, is_resent):
-    other = cluster.serve(
-        "volume", node="other", mode="shared", nvme_tcp="0", nvme_host_nqn=HOST_NQN, json=True
-    )
-    export = json.loads(wait_until(other.stdout_path.read_text, "the endpoints"))
-    address = int(export["nvme_address"].rpartition(":")[2]), export["subsystem_nqn"]
-    admin_queue = NvmeQueue(*address, 0, 0xFFFF)
-    queue = NvmeQueue(*address, 1, admin_queue.controller_id)
+    _admin_queue, queue = connect_queues(serve_nvme(cluster, node="other", mode="shared"))
     register, acquire, release, write_exclusive = 0x0D, 0x11, 0x15, (1 << 8, 0, 0)
     assert queue.execute_command(register, (0, 0, 0), struct.pack("<QQ", 0, 1))[0] == "ok"
     daemon.attach("volume", mode="shared")

@@ -13,6 +13,7 @@ from frontend_support import Daemon, connect_nbd
 from harness.machine import REPOSITORY_DIRECTORY, TWINBLOCK, wait_until
 from harness.releases import RELEASE_DIRECTORIES
 from library_support import ACQUIRE, PREEMPT, PREEMPT_AND_ABORT, REGISTER, RELEASE, REPLACE, WRITE_EXCLUSIVE
+from nvme_queue_support import get_nvme_endpoint
 from test_upgrade import install_binary
 
 sys.path.append(str(REPOSITORY_DIRECTORY / "tests/independent"))
@@ -37,7 +38,7 @@ class NvmeHost:
     def __init__(self, cluster, node_name):
         self.daemon = Daemon(cluster, node_name)
         export = self.daemon.attach("data", mode="shared")
-        address = int(export["nvme_address"].rpartition(":")[2]), export["subsystem_nqn"]
+        address = get_nvme_endpoint(export)
         with pytest.MonkeyPatch.context() as patch:
             patch.setattr(queues, "HOST_NQN", export["host_nqn"])
             self.admin_queue = queues.NvmeQueue(*address, 0, 0xFFFF)

@@ -6,9 +6,9 @@ import pytest
 
 from frontend_support import Daemon, connect_nbd
 from harness.releases import all_releases
+from nvme_queue_support import HOST_NQN
 from test_daemon_commands import NvmeHost
 from test_daemon_upgrade import upgrade_daemon
-from test_resent_writes import HOST_NQN
 from test_upgrade import install_binary
 
 BLOCK = b"x" * 4096

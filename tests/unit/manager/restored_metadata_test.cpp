@@ -36,6 +36,14 @@ class RestoredMetadataTest : public QuorumTest {
     simulation.run_for(90s);
     return recorded_epoch;
   }
+  void expect_update_to_await_first_replica() {
+    simulation.run_for(1s);
+    const auto update = start_task(call_admin("update_volume { name: 'v' is_protected: true }"));
+    EXPECT_FALSE(wait_for_success(update, 5s));
+    first->start();
+    EXPECT_TRUE(wait_for_success(update));
+    EXPECT_TRUE(first->volumes.begin()->second.volume().is_protected());
+  }
   static uint32_t get_installed_epoch(const StubTarget& target) {
     return target.drives[0].replicas.begin()->second.installed_epoch();
   }
@@ -76,12 +84,7 @@ TEST_F(RestoredMetadataTest, UpdateIsAcknowledgedOnlyOnceAReplicaHasIt) {
   start(5);
   first->crash();
   second->crash();
-  simulation.run_for(1s);
-  const auto update = start_task(call_admin("update_volume { name: 'v' is_protected: true }"));
-  EXPECT_FALSE(wait_for_success(update, 5s));
-  first->start();
-  EXPECT_TRUE(wait_for_success(update));
-  EXPECT_TRUE(first->volumes.begin()->second.volume().is_protected());
+  expect_update_to_await_first_replica();
 }
 
 // Otherwise a recovery without `second` would prove the group, and `first` would serve the old record.
@@ -89,12 +92,7 @@ TEST_F(RestoredMetadataTest, UpdateIsNotAcknowledgedWhileAnAbsentReplicaCannotBe
   start(3);
   first->crash();
   list_targets_without_replicas().front()->crash();
-  simulation.run_for(1s);
-  const auto update = start_task(call_admin("update_volume { name: 'v' is_protected: true }"));
-  EXPECT_FALSE(wait_for_success(update, 5s));
-  first->start();
-  EXPECT_TRUE(wait_for_success(update));
-  EXPECT_TRUE(first->volumes.begin()->second.volume().is_protected());
+  expect_update_to_await_first_replica();
 }
 
 TEST_F(RestoredMetadataTest, UnverifiedLeaderAnswersNoVolumeQuery) {
