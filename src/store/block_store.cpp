@@ -7,6 +7,7 @@
 #include "store/block_reader.h"
 #include "store/block_writer.h"
 #include "store/log_watermark.h"
+#include "store/lost_page_reader.h"
 #include "store/metadata_verifier.h"
 #include "store/store_recovery.h"
 #include "store/torn_block_editor.h"
@@ -163,6 +164,17 @@ class LogStructuredStore final : public BlockStore {
 
   Task<Status> restore_lost_pages(GroupId group_id) override {
     return verifier_.restore_lost_pages(group_id);
+  }
+
+  std::vector<BlockRange> list_lost_pages(GroupId group_id) override {
+    std::vector<BlockRange> ranges;
+    if (state_.counters.damaged_page_count == 0 && state_.map.get_lost_pages().leaves.empty()) return ranges;
+    for (const LostLeaf& lost : state_.list_lost_leaves(group_id)) ranges.push_back(lost.get_range());
+    return ranges;
+  }
+
+  Task<Status> read_lost_blocks(BlockRange page_range, RunBuffer& result) override {
+    return store::read_lost_blocks(state_, reader_, page_range, result);
   }
 
   void settle(SegmentId segment_id, RunSpan runs) override {

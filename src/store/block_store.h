@@ -130,6 +130,11 @@ class BlockStore {
   virtual Task<> verify_recovery_metadata(ReadPacer pace_read) = 0;
   // R10: blocks that are still suspect because of a damaged map page return, if that page is intact again.
   virtual Task<Status> restore_lost_pages(GroupId group_id) = 0;
+  // The ranges of the damaged map pages whose blocks are still kept.
+  virtual std::vector<BlockRange> list_lost_pages(GroupId group_id) = 0;
+  // If such a page is intact again, fills `result` with a write that replaces some of its lost marks with
+  // their previous content. Otherwise `result` is empty.
+  virtual Task<Status> read_lost_blocks(BlockRange page_range, RunBuffer& result) = 0;
 
   // T4: clears the unsettled flag of the blocks whose stored version equals that of their run. Durable within
   // about 100 ms, or with the next checkpoint if the log has no free zone.

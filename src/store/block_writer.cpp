@@ -198,12 +198,23 @@ class BlockWriter::PlannedWrite {
         TWINBLOCK_CO_RETURN_IF_ERROR(co_await writer_.wait_for_background_share());
       } else if (!writer_.space_.can_append(request)) {
         retain_data();
-        TWINBLOCK_CO_RETURN_IF_ERROR(co_await writer_.space_.wait_for_free_space(request));
+        TWINBLOCK_CO_RETURN_IF_ERROR(co_await wait_for_free_space(request));
       } else {
         break;
       }
     }
     co_return state_.drive.get_failure();
+  }
+
+  // R10: a lost page keeps the space of its blocks only until their replacement needs it.
+  Task<Status> wait_for_free_space(SpaceRequest request) {
+    const Status status = co_await writer_.space_.wait_for_free_space(request);
+    LostPageList& lost_pages = state_.map.get_lost_pages();
+    if (status.get_code() != ErrorCode::kNoSpace || !lost_pages.overlaps(*operation_.get_range()))
+      co_return status;
+    lost_pages.is_release_requested = true;
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await writer_.space_.wait_for_checkpoint());
+    co_return co_await writer_.space_.wait_for_free_space(request);
   }
 
   // For a write that was planned before the drive became full.

@@ -42,4 +42,14 @@ std::optional<LostPage> decode_lost_page(const BlockRun& run) {
   return LostPage{run.checksum, static_cast<uint32_t>(run.version.major), run.version.minor};
 }
 
+// Below the minor versions of range-locked and locked writes.
+uint64_t get_page_tag(uint64_t page_digest) {
+  constexpr uint64_t kTagCount = uint64_t{1} << (kTokenCounterBits - 3);
+  return page_digest == 0 ? 0 : 2 * (page_digest % kTagCount + 1);
+}
+
+uint64_t get_page_tag(const BlockRun& suspect_run) {
+  return get_page_tag(decode_lost_page(suspect_run).value_or(LostPage()).digest);
+}
+
 }  // namespace twinblock

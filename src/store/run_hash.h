@@ -24,4 +24,12 @@ struct LostPage {
 BlockRun encode_lost_page(const LostPage& page);
 std::optional<LostPage> decode_lost_page(const BlockRun& run);
 
+// R10: the lost mark of such a run has the tag of its page as its minor version. The tag is even, because the
+// restored block takes the next version. It is 0 for an unknown digest, and such a mark is final.
+uint64_t get_page_tag(uint64_t page_digest);
+uint64_t get_page_tag(const BlockRun& suspect_run);
+inline bool is_restorable_mark(const BlockRun& run) {
+  return run.has_flag(kRunLost) && run.version.minor != 0;
+}
+
 }  // namespace twinblock

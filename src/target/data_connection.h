@@ -64,7 +64,8 @@ class DataConnection final : private StreamHandler {
   Task<> run_write(RequestHeader header, Replica& replica, RunSpan runs, ByteSpan data);
   Task<> answer_write_after_grant(RequestHeader header, Replica& replica, RunList runs);
   Task<> run_omitting_write(RequestHeader header, Replica& replica, RunList runs, Buffer data);
-  Task<Status> check_superseded_write(RequestHeader header, Replica& replica, uint8_t refused_flags);
+  Task<Status> check_superseded_write(RequestHeader header, Replica& replica, uint8_t refused_flags,
+                                      Version resent_version);
   Task<> run_read(RequestHeader header, Replica& replica, ReplyHeader reply);
   Task<> run_lock(RequestHeader header, Replica& replica);
   Task<> run_digest(RequestHeader header, Replica& replica);

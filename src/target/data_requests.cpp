@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "base/simulation_hooks.h"
+#include "store/run_hash.h"
 #include "target/data_connection.h"
 #include "target/recovery/range_digest.h"
 #include "target/recovery/run_cursor.h"
@@ -186,6 +187,10 @@ Task<> DataConnection::run_write(RequestHeader header, Replica& replica, RunSpan
   const FairQueue::Slot slot(get_queue(replica), data.size());
   const TimePoint start_time = execution_time_;
   const bool is_old = has_old_token(header, runs);
+  // L4 resends one block with either opcode.
+  const Version resent_version = is_old && header.opcode != Opcode::kWrite && header.range.block_count == 1
+                                     ? runs.front().version
+                                     : Version{};
   const WriteClass write_class =
       header.opcode == Opcode::kRepairWrite ? WriteClass::kRepair : WriteClass::kForeground;
   TargetDrive& drive = replica.get_drive();
@@ -196,7 +201,8 @@ Task<> DataConnection::run_write(RequestHeader header, Replica& replica, RunSpan
   if (is_superseded) {
     const uint8_t refused_flags =
         (is_old && header.opcode == Opcode::kWrite ? kRunLost : 0) | get_omission_flag(replica);
-    if (refused_flags != 0) status = co_await check_superseded_write(header, replica, refused_flags);
+    if (refused_flags != 0 || resent_version != Version{})
+      status = co_await check_superseded_write(header, replica, refused_flags, resent_version);
   }
   if (!status.is_ok()) co_return send_error(header, &replica, status);
   const uint8_t flags = (is_superseded ? kReplySuperseded : 0) |
@@ -227,15 +233,21 @@ Task<> DataConnection::run_omitting_write(RequestHeader header, Replica& replica
   send_reply(header, &replica, {});
 }
 
-// A write that lost against a lost block must not be acknowledged: nothing could read it back.
+// A write that lost against a lost block must not be acknowledged: nothing could read it back. A
+// restorable mark (R10) also refuses `resent_version`, unless that is zero, because its page lacks that
+// write.
 Task<Status> DataConnection::check_superseded_write(RequestHeader header, Replica& replica,
-                                                    uint8_t refused_flags) {
+                                                    uint8_t refused_flags, Version resent_version) {
   for (BlockRange range = header.range; range.block_count > 0;) {
     RunBuffer stored;
     const Status status = co_await replica.get_drive().get_store().read(range, ReadMode::kMetadata, stored);
     TWINBLOCK_CO_RETURN_IF_ERROR(check_store_result(header, replica, status));
     uint8_t flags = 0;
-    for (const BlockRun& run : stored.runs) flags |= run.flags & refused_flags;
+    for (const BlockRun& run : stored.runs) {
+      flags |= run.flags & refused_flags;
+      if (resent_version != Version{} && is_restorable_mark(run) && resent_version.major < run.version.major)
+        flags |= kRunLost;
+    }
     if ((flags & kRunLost) != 0) {
       co_return Status(ErrorCode::kDataLoss,
                        "the block is lost, and only a write with a new token replaces it");

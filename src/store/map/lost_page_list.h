@@ -1,5 +1,6 @@
 // R10: the damaged map pages that checkpoints have replaced by suspect blocks. The fault may be transient, so
-// such a page and its blocks keep their space for as long as one of those blocks is suspect.
+// such a page and its blocks keep their space for as long as one of those blocks is suspect, or has
+// the lost mark of that page.
 #pragma once
 
 #include <string>
@@ -15,6 +16,12 @@ struct LostLeaf {
 
   // Whether `extent` is suspect because this page was lost.
   bool explains_extent(const MapEntry& extent) const;
+  // Whether `run` is a lost mark whose blocks this page can restore.
+  bool explains_mark(const BlockRun& run) const;
+  BlockRange get_range() const {
+    return {segment, static_cast<uint32_t>(leaf.first_block),
+            static_cast<uint32_t>(leaf.end_block - leaf.first_block)};
+  }
   bool operator==(const LostLeaf& other) const {
     return std::ranges::equal(get_object_bytes(*this), get_object_bytes(other));
   }
@@ -31,7 +38,11 @@ struct LostPageList {
   static constexpr std::string_view kRecordKey = "lost-pages/1";
   static constexpr size_t kMaxLeafCount = 64;
 
+  bool overlaps(const BlockRange& range) const;
+
   std::vector<LostLeaf> leaves;
+  // A write to one of their blocks did not fit, so the next checkpoint frees them all.
+  bool is_release_requested = false;
   std::vector<ReadablePage>
       readable_pages;  // The next checkpoint puts them in place of their suspect blocks.
 };

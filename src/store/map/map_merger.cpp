@@ -78,33 +78,36 @@ Task<> MapMerger::merge_snapshot(const BlockMap::Snapshot& snapshot) {
     co_await free_unreferenced_blocks(snapshot);
 }
 
-Task<bool> MapMerger::has_suspect_block(LostLeaf lost) {
+Task<bool> MapMerger::has_restorable_block(LostLeaf lost) {
+  const auto is_restorable = [&](const MapEntry& extent) {
+    return lost.explains_extent(extent) || lost.explains_mark(extent.to_run());
+  };
   const Segment* segment = state_.map.find_segment(lost.segment);
   for (size_t index = 0; segment != nullptr && index < segment->leaves.size(); ++index) {
     const Leaf& leaf = segment->leaves[index];
     if (leaf.end_block <= lost.leaf.first_block || leaf.first_block >= lost.leaf.end_block) continue;
     if (state_.pages.find_page(leaf).empty()) co_await load_pages(*segment, index, false);
-    if (std::ranges::any_of(state_.pages.find_page(leaf), std::bind_front(&LostLeaf::explains_extent, &lost)))
-      co_return true;
+    if (std::ranges::any_of(state_.pages.find_page(leaf), is_restorable)) co_return true;
   }
   co_return false;
 }
 
 Task<> MapMerger::release_lost_pages() {
   std::vector<LostLeaf>& leaves = state_.map.get_lost_pages().leaves;
+  const bool is_release_requested = std::exchange(state_.map.get_lost_pages().is_release_requested, false);
   std::vector<LostLeaf> kept_leaves;
   for (const LostLeaf& lost : leaves) {
     // A copy from another replica must fit beside the kept blocks, each of which can take two slots.
     const bool can_keep_page =
         state_.superblock.is_redundant() && kept_leaves.size() < LostPageList::kMaxLeafCount &&
-        !state_.zones.is_backing_exhausted() &&
+        !is_release_requested &&
         state_.budget.has_capacity(2 * (kept_leaves.size() + 1) * kEntriesPerPage, WriteClass::kRepair);
     if (!can_keep_page) {
       // Their blocks can be freed only together.
       kept_leaves.clear();
       break;
     }
-    if (co_await has_suspect_block(lost)) kept_leaves.push_back(lost);
+    if (co_await has_restorable_block(lost)) kept_leaves.push_back(lost);
   }
   has_freed_damaged_page_ = kept_leaves.size() < leaves.size();
   leaves = std::move(kept_leaves);

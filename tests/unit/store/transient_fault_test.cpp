@@ -182,6 +182,48 @@ TEST_F(TransientFaultTest, BlocksOfALostPageSurviveSpaceReclaim) {
     EXPECT_TRUE(has_block(block, block == 50 ? 11 : 10)) << block;
 }
 
+// The file system is full, and the map page of the first blocks is misread.
+class FullFileSystemPageTest : public TransientFaultTest {
+ public:
+  static constexpr uint32_t kBlockCount = 100;
+
+  FullFileSystemPageTest() {
+    disk->faults.max_allocated_bytes = 8 << 20;
+    for (uint32_t block = 0; block < kBlockCount; block += 4) {
+      write({block, 4, 10});
+      write({next_block_, 16, 10}, kOtherSegment);
+      next_block_ += 16;
+    }
+    fill_file_system();
+    read(0, 1, ReadMode::kMetadata);
+    misread(disk->statistics.last_read_offset_bytes, UINT32_MAX);
+    restart();
+    EXPECT_EQ(read(0).runs.at(0).flags, kRunSuspect);
+    fill_file_system();
+  }
+
+ private:
+  void fill_file_system() {
+    while (try_write({next_block_, 4, 10}, kOtherSegment).is_ok()) next_block_ += 4;
+    simulation.run_for(5s);
+    restart();
+  }
+
+  uint32_t next_block_ = 0;
+};
+
+TEST_F(FullFileSystemPageTest, BlocksReturnWhenTheFaultEnds) {
+  misread(0, 0);
+  ASSERT_TRUE(simulation.run_task(store->restore_lost_pages(kSegment.group_id)).is_ok());
+  for (uint32_t block = 0; block < kBlockCount; ++block) ASSERT_TRUE(has_block(block, 10)) << block;
+}
+
+TEST_F(FullFileSystemPageTest, CopyFromAMirrorTakesTheSpaceOfTheKeptBlocks) {
+  misread(0, 0);
+  for (uint32_t block = 0; block < kBlockCount / 2; block += 2)
+    ASSERT_TRUE(try_write({block, 2, 10}, kSegment, WriteClass::kCatchUp).is_ok()) << block;
+}
+
 TEST_F(TransientFaultTest, LastCommitReturnsAfterAFaultThatOutlastsAStart) {
   write({0, 1, 10});
   misread(find_first_block(), UINT32_MAX);
