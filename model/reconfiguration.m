@@ -30,12 +30,15 @@ const
   E5_RESET_PROGRESS: true;
   F1_REPAIR: true;
   F1_EXACT_READS: true;
+  F8_REFUSE_REPAIR: true;
+  F8_LOCAL_ZEROS: true;
   R5_TOKEN_RENEWAL: true;
 
   TOKENS_PER_EPOCH: 2;
   -- A version is token * VERSIONS_PER_TOKEN + sequence.
   VERSIONS_PER_TOKEN: WRITER_COUNT + 1;
   VERSIONS_PER_EPOCH: TOKENS_PER_EPOCH * VERSIONS_PER_TOKEN;
+  REVERTED_VERSION: 2;  -- F8: zeros directly above the version of a single writer.
 
 type
   TargetId: scalarset(3);
@@ -65,6 +68,7 @@ type
     -- In memory.
     is_serving: boolean;
     rejects_fenced_writer: boolean;
+    is_reverting: boolean;
     token_count: 0..TOKENS_PER_EPOCH;
     copy_state: enum { COPY_IDLE, COPY_FETCHED, COPY_COMPLETE };
     fetched_block: Block;
@@ -136,6 +140,11 @@ begin
     & !(writer = 1 & targets[target].rejects_fenced_writer & T1_FENCE_CHECK);
 end;
 
+function refuses_repair(target: TargetId; version: Version): boolean;
+begin
+  return F8_REFUSE_REPAIR & targets[target].is_reverting & version = writers[1].version;
+end;
+
 function is_complete(round: Round): boolean;
 begin
   return forall target: TargetId do !round.waits_for[target] end;
@@ -169,6 +178,7 @@ end;
 procedure stop_serving(var target: Target);
 begin
   target.is_serving := false;
+  target.is_reverting := false;
   target.token_count := 0;
   if target.copy_state = COPY_FETCHED then  -- C3
     target.copy_state := COPY_IDLE;
@@ -372,6 +382,7 @@ ruleset target: TargetId do
 
   rule "replica applies a repair"
     reader.phase = READER_REPAIR & reader.round.waits_for[target] & admits(target, reader.round.epoch)
+    & !refuses_repair(target, reader.source_version)
   ==> begin
     apply_write(targets[target].block, reader.source_version, true);
     reader.round.waits_for[target] := false;
@@ -416,18 +427,44 @@ ruleset target: TargetId do
 
   rule "second client repairs and reads in one step"
     HAS_FULL_DRIVE & active.roles[target] != NONE & targets[target].block.is_unsettled
-    & forall other: TargetId do active.roles[other] = NONE | admits(other, active.epoch) end
+    & forall other: TargetId do
+      active.roles[other] = NONE | admits(other, active.epoch) & !refuses_repair(other, targets[target].block.version)
+    end
   ==> begin
-    assert !is_fenced_write_void "G3: a write took effect after its fence was reported";
+    assert !is_fenced_write_void | targets[target].block.version = REVERTED_VERSION
+      "G3: a write took effect after its fence was reported";
     for other: TargetId do
       if active.roles[other] != NONE then apply_write(targets[other].block, targets[target].block.version, true); end;
     end;
     visible_version := get_maximum(visible_version, targets[target].block.version);
   end;
 
+  rule "full replica starts to revert the write"
+    HAS_FULL_DRIVE & WRITER_COUNT = 1 & active.has_exact_reads & active.roles[target] = IN_SYNC
+    & admits(target, active.epoch) & targets[target].rejects_fenced_writer
+    & (targets[target].block.version = 0 | !F8_LOCAL_ZEROS)
+    & exists other: TargetId do
+      other != target & active.roles[other] != NONE & admits(other, active.epoch)
+        & targets[other].block.is_unsettled & targets[other].block.version = writers[1].version
+    end
+  ==> begin
+    targets[target].is_reverting := true;
+  end;
+
+  rule "mirror applies the zeros"
+    active.roles[target] != NONE & exists other: TargetId do
+      other != target & targets[other].is_reverting & admits(target, targets[other].installed_epoch)
+    end
+  ==> begin
+    assert visible_version != writers[1].version "G2: a write was reverted after a read had returned it";
+    apply_write(targets[target].block, REVERTED_VERSION, true);
+    is_fenced_write_void := true;
+  end;
+
   -- T4. A superset of the real settle messages, which follow an acknowledgement, a read or a repair.
   rule "replica settles"
     targets[target].is_serving & targets[target].block.is_unsettled & targets[target].block.version <= visible_version
+    & !(HAS_FULL_DRIVE & is_fenced_write_void & targets[target].block.version = writers[1].version)
   ==> begin
     targets[target].block.is_unsettled := false;
   end;
@@ -523,7 +560,7 @@ ruleset id: TargetId do alias target: targets[id] do
     rule "agent fetches the block"
       source != id & active.roles[id] != NONE & (active.roles[source] = IN_SYNC | active.roles[id] = IN_SYNC)
       & target.copy_state = COPY_IDLE
-      & admits(id, active.epoch) & admits(source, active.epoch)
+      & admits(id, active.epoch) & admits(source, active.epoch) & !refuses_repair(id, targets[source].block.version)
     ==> begin
       if active.roles[id] = IN_SYNC then
         apply_write(target.block, targets[source].block.version, targets[source].block.is_unsettled);
