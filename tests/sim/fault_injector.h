@@ -145,6 +145,8 @@ class FaultInjector {
   void roll_back_last_commits();
   void roll_back_beside_damaged_maps();
   void erase_only_copy();
+  void erase_mirror_of_half_write();
+  void erase_last_in_sync_target();
   void erase_disk(Disk& disk);
   void erase_drive();
   void swap_drives();

@@ -105,6 +105,32 @@ void FaultInjector::erase_only_copy() {
   if (draw_boolean(random_)) reset_connections();
   start_bursts();
   run_for(draw_duration(random_, context_.scenario.get_request_time(), 500ms));
+  erase_last_in_sync_target();
+}
+
+// R11: a write reaches only a replica that then crashes. Its writer may be fenced, and the group loses its
+// complete copy before the rebuild.
+void FaultInjector::erase_mirror_of_half_write() {
+  if (context_.scenario.damage_scope != DamageScope::kAnyTarget || !provoke_trigger(Trigger::kWrite)) return;
+  ClientMachine& writer = *focused_client_;
+  TargetNode& holder = *focused_target_;
+  const Duration request_time = context_.scenario.get_request_time();
+  for (const TargetNode& target : cluster_.targets) {
+    if (&target != &holder) block_links({&writer.get_process()}, {&target.get_process()}, true, 200ms);
+  }
+  context_.simulation.run_for(request_time);
+  stop_node(writer, true, {}, 2s);
+  stop_node(holder, false, {}, 2s);
+  context_.simulation.run_for(100ms + 4 * request_time);
+  if (draw_boolean(random_)) {
+    for (const VolumeScenario& volume : context_.scenario.volumes)
+      admin_tasks_.spawn(fence_node(volume, writer.get_name()));
+  }
+  context_.simulation.run_for(draw_duration(random_, 200ms, 800ms));
+  erase_last_in_sync_target();
+}
+
+void FaultInjector::erase_last_in_sync_target() {
   for (const auto& [group_id, records] : damage_.get_active_records()) {
     const auto& replicas = records.rbegin()->second.replicas();
     if (std::ranges::count_if(replicas, is_in_sync) != 1) continue;
