@@ -31,6 +31,14 @@ void DamageLog::record_committed_epochs() {
   for (const pb::StoredGroup& group : parse_groups(cluster_.metadata.content)) {
     const pb::GroupRecord& record = group.active();
     committed_records_[GroupId{record.group_id()}].try_emplace(Epoch{record.epoch()}, record);
+    // A fence commits its start before it sends the repair requests, which a crash can then prevent.
+    const uint32_t unfenced_epoch =
+        record.epoch() + (std::ranges::all_of(record.replicas(), is_in_sync) ? 0 : 1);
+    for (const pb::VolumeFence& fence : group.fence_history().volumes()) {
+      if (fence.first_unfenced_epoch() == unfenced_epoch)
+        context_.fence_repair_epochs[{GroupId{record.group_id()}, VolumeId{fence.volume_id()}}].insert(
+            Epoch{record.epoch()});
+    }
   }
 }
 
@@ -410,9 +418,16 @@ bool DamageLog::was_data_corrupted(const std::string& drive_uuid, const BlockRan
 
 bool DamageLog::was_map_corrupted(const std::string& drive_uuid, const BlockRange& block) const {
   return std::ranges::any_of(events_, [&](const Event& event) {
-    const bool is_under_torn_block = event.image.torn_suspect_blocks.contains(block) &&
-                                     !event.previous_image.torn_suspect_blocks.contains(block);
-    return event.drive_uuid == drive_uuid && (!event.image.find_version(block) || is_under_torn_block);
+    return event.drive_uuid == drive_uuid && event.kind != DamageKind::kErasure &&
+           !event.image.find_version(block);
+  });
+}
+
+bool DamageLog::was_map_corrupted_under_torn_block(GroupId group_id, const std::string& drive_uuid) const {
+  return std::ranges::any_of(list_open_events(group_id, drive_uuid), [&](const Event* event) {
+    return std::ranges::any_of(event->image.torn_suspect_blocks, [&](const BlockRange& block) {
+      return block.segment.group_id == group_id && !event->previous_image.torn_suspect_blocks.contains(block);
+    });
   });
 }
 

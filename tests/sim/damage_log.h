@@ -57,7 +57,7 @@ class DamageLog {
   bool has_lost_power(const TargetNode& target) const { return power_loss_start_counts_.contains(&target); }
   bool is_metadata_replaced() const { return replaced_revision_.has_value(); }
   const ActiveRecords& get_active_records() const { return records_; }
-  // They include the epochs whose activation reached no replica. Invalid once the metadata is replaced.
+  // They include the epochs whose activation reached no replica.
   const ActiveRecords& get_committed_records() const { return committed_records_; }
   // Call it after each commit.
   void record_committed_epochs();
@@ -105,8 +105,10 @@ class DamageLog {
   bool was_corrupted(const BlockRange& block) const;
   // A fault has corrupted the drive's intact data of `version`, at any time.
   bool was_data_corrupted(const std::string& drive_uuid, const BlockRange& block, Version version) const;
-  // A fault has left the drive without the version of `block`, at any time.
+  // A fault other than an erasure has left the drive without the version of `block`, at any time.
   bool was_map_corrupted(const std::string& drive_uuid, const BlockRange& block) const;
+  // A fault has hit the map page of a torn block's previous content, and the drive has not caught up since.
+  bool was_map_corrupted_under_torn_block(GroupId group_id, const std::string& drive_uuid) const;
 
  private:
   struct Event {

@@ -21,6 +21,7 @@ FaultInjector::FaultInjector(RunContext& context, Cluster& cluster, std::deque<C
     context_.fire_trigger(Trigger::kCommit);
     damage_.update_working_set();
     observe_metadata();
+    clients_.front().get_reservations().record_committed_states(cluster_);
   };
 }
 

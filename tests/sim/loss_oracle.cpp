@@ -153,11 +153,15 @@ bool LossOracle::may_have_undetected_damage(const pb::GroupRecord& record, const
 
 void LossOracle::inspect_group(const pb::GroupRecord& record) {
   const GroupId group_id{record.group_id()};
-  if (record.phase() == pb::GROUP_PHASE_MERGING) {
-    merge_end_times_ns_[group_id] = history::kNever;
-  } else if (const auto entry = merge_end_times_ns_.find(group_id); entry != merge_end_times_ns_.end()) {
-    entry->second = std::min(entry->second, context_.get_time_ns());
-  }
+  const auto update_end_time = [&](std::map<GroupId, int64_t>& end_times_ns, bool is_in_progress) {
+    if (is_in_progress) {
+      end_times_ns[group_id] = history::kNever;
+    } else if (const auto entry = end_times_ns.find(group_id); entry != end_times_ns.end()) {
+      entry->second = std::min(entry->second, context_.get_time_ns());
+    }
+  };
+  update_end_time(merge_end_times_ns_, record.phase() == pb::GROUP_PHASE_MERGING);
+  update_end_time(recovery_end_times_ns_, record.phase() != pb::GROUP_PHASE_SERVING);
   rejoin_check_.inspect_record(record);
   record_repaired_blocks(record);
   std::vector<const Disk*> disks;
@@ -231,19 +235,21 @@ bool LossOracle::may_be_unreadable(const BlockRange& block) const {
   const auto is_lost_too = std::bind_front(&LossOracle::is_damaged_or_destroyed, this);
   const auto versions = damaged_blocks_.find(block);
   return versions != damaged_blocks_.end() && std::ranges::any_of(versions->second, [&](const auto& entry) {
-           // Only the metadata records until when the sources of a map repair were complete.
-           const bool is_proof_lost = !entry.first && damage_.is_metadata_replaced();
-           return entry.second.empty() || is_proof_lost || std::ranges::any_of(entry.second, is_lost_too);
+           // One intact copy repairs a version, but a map repair may need all its sources.
+           if (entry.first) return std::ranges::all_of(entry.second, is_lost_too);
+           return entry.second.empty() || std::ranges::any_of(entry.second, is_lost_too);
          });
 }
 
-bool LossOracle::may_fail_write(const history::Operation& operation) const {
+bool LossOracle::may_fail_write(const history::Operation& operation, bool keeps_version) const {
   const BlockRange* block = damage_.find_block(operation);
   if (block == nullptr) return false;
-  const bool reads_block = operation.sector_mask != history::kAllSectors ||
-                           operation.kind == history::OperationKind::kCompareAndWrite;
+  const auto recovery_time = recovery_end_times_ns_.find(block->segment.group_id);
+  if (keeps_version && may_be_unreadable(*block) && recovery_time != recovery_end_times_ns_.end() &&
+      operation.invoke_ns < recovery_time->second)
+    return true;
   return may_be_refused(operation, block->segment.group_id) ||
-         (reads_block &&
+         (needs_block_content(operation) &&
           (may_be_unreadable(*block) || may_await_repair(*block) || torn_blocks_.contains(*block)));
 }
 
@@ -344,11 +350,15 @@ bool LossOracle::may_wait(GroupId group_id) {
   };
   const bool may_be_clones =
       std::ranges::all_of(replicas, has_moved) && std::ranges::any_of(cluster_.targets, &Node::is_destroyed);
+  // It explains only a wait: the replica still has the version of each block.
+  const auto has_hidden_map_damage = [&](const pb::Replica& replica) {
+    return damage_.was_map_corrupted_under_torn_block(group_id, replica.drive_uuid());
+  };
   const bool can_all_merge =
-      !may_be_clones &&
+      !may_be_clones && std::ranges::none_of(replicas, has_hidden_map_damage) &&
       std::ranges::all_of(replicas, std::bind_front(&LossOracle::can_merge, this, group_id));
   return !replicas.empty() && std::ranges::none_of(replicas, [&](const pb::Replica& replica) {
-    return is_in_sync(replica) && is_complete(group_id, replica) &&
+    return is_in_sync(replica) && is_complete(group_id, replica) && !has_hidden_map_damage(replica) &&
            (can_all_merge || has_witnesses(group_id, replica));
   });
 }

@@ -5,6 +5,12 @@
 
 namespace twinblock::sim {
 
+// A write or discard of a whole block also replaces an unreadable one.
+inline bool needs_block_content(const history::Operation& operation) {
+  return operation.sector_mask != history::kAllSectors || operation.kind == history::OperationKind::kRead ||
+         operation.kind == history::OperationKind::kCompareAndWrite;
+}
+
 // Decides from the damage log whether the injected faults explain an unreadable block, or a wait for an
 // operator. It never excuses wrong data.
 class LossOracle {
@@ -17,8 +23,9 @@ class LossOracle {
 
   bool may_be_unreadable(const BlockRange& block) const;
   // The write needs the content of a block that may be unreadable now, or its attachment may refuse the group
-  // because a replica has lost commits (C5).
-  bool may_fail_write(const history::Operation& operation) const;
+  // because a replica has lost commits (C5). Or the write `keeps_version` (C2), and was in flight when the
+  // block became lost.
+  bool may_fail_write(const history::Operation& operation, bool keeps_version) const;
   // C5: a replica has gone backwards, a fault has damaged a merge source, and the attachment predates the
   // merge.
   bool may_be_refused(const history::Operation& operation, GroupId group_id) const;
@@ -113,7 +120,8 @@ class LossOracle {
   std::map<BlockRange, std::map<std::optional<Version>, std::set<std::string>>> damaged_blocks_;
   std::set<BlockRange> repaired_blocks_;  // Of `damaged_blocks_`: intact on an in_sync replica since then.
   std::set<BlockRange> torn_blocks_;
-  std::map<GroupId, int64_t> merge_end_times_ns_;  // Of the last merge; history::kNever until it ends.
+  std::map<GroupId, int64_t> merge_end_times_ns_;     // Of the last merge; history::kNever until it ends.
+  std::map<GroupId, int64_t> recovery_end_times_ns_;  // The same, of the last merge or salvage.
   bool are_torn_blocks_allowed_ = false;
 };
 

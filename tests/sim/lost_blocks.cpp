@@ -13,24 +13,27 @@ bool is_intact_and_settled(const DriveImage& image, const BlockRange& block) {
   return image.is_intact(block) && !image.runs.at(block).has_flag(kRunUnsettled);
 }
 
+bool is_salvaging(const pb::GroupRecord& record) { return record.phase() == pb::GROUP_PHASE_SALVAGING; }
+
 }  // namespace
 
 LossOracle::SalvageSources LossOracle::find_salvage_sources(GroupId group_id) {
   SalvageSources sources;
-  const pb::GroupRecord last_record = get_record(group_id);
-  if (last_record.phase() == pb::GROUP_PHASE_SALVAGING || !damage_.get_active_records().contains(group_id))
-    return sources;
+  if (!damage_.get_active_records().contains(group_id)) return sources;
+  // An interrupted salvage has acknowledged no write, so its successor has the same sources.
+  auto records = damage_.get_committed_records().at(group_id) | std::views::values | std::views::reverse |
+                 std::views::drop_while(is_salvaging);
+  pb::GroupRecord last_record = get_record(group_id);
+  if (is_salvaging(last_record)) last_record = records.front();
   uint32_t first_covered_epoch = last_record.epoch() + 1;
   for (const pb::Replica& replica : last_record.replicas()) {
     if (is_in_sync(replica) || !can_merge(group_id, replica)) continue;
     sources.syncing_disks.emplace_back(find_disk(replica), replica.join_epoch());
     first_covered_epoch = std::min(first_covered_epoch, replica.join_epoch());
   }
-  // Only the metadata records until when a former replica was complete.
-  if (damage_.is_metadata_replaced()) return sources;
   std::set<const Disk*> earlier_syncing_disks;
-  for (const auto& [epoch, record] : damage_.get_committed_records().at(group_id) | std::views::reverse) {
-    if (record.phase() == pb::GROUP_PHASE_SALVAGING) break;
+  for (const pb::GroupRecord& record : records) {
+    if (is_salvaging(record)) break;
     for (const pb::Replica& replica : record.replicas()) {
       if (is_in_sync(replica) && can_merge(group_id, replica))
         sources.former_disks.emplace_back(find_disk(replica), earlier_syncing_disks);
@@ -93,9 +96,10 @@ std::set<std::string> LossOracle::list_drive_uuids(const SalvageSources& sources
 std::set<std::string> LossOracle::find_map_repair_sources(const pb::GroupRecord& record,
                                                           const BlockRange& block) {
   const SalvageSources sources = find_salvage_sources(block.segment.group_id);
-  if (std::ranges::count_if(record.replicas(), is_in_sync) != 1 || sources.former_disks.empty() ||
-      !can_salvage(sources, block))
-    return {};
+  // A known issue: a merge of several replicas can mark the blocks as lost without a map repair.
+  const bool is_lost_in_merge =
+      record.phase() == pb::GROUP_PHASE_MERGING && std::ranges::count_if(record.replicas(), is_in_sync) > 1;
+  if (is_lost_in_merge || sources.former_disks.empty() || !can_salvage(sources, block)) return {};
   context_.count_event("check.R10");
   return list_drive_uuids(sources);
 }

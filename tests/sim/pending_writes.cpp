@@ -1,5 +1,5 @@
-// Which failed writes may still take effect. It follows from the messages on the wire and from the drives,
-// and not from the manager's fence history.
+// Which failed writes may still take effect. It follows from the epochs in which fences began, and
+// from the drives.
 #include "protocol/group_record.h"
 #include "sim/damage_log.h"
 #include "target/recovery/replica_context.h"

@@ -1,5 +1,7 @@
 #include "sim/reservation_log.h"
 
+#include "manager/metadata.pb.h"
+
 namespace twinblock::sim {
 namespace {
 
@@ -100,6 +102,59 @@ void ReservationLog::check_preempted_export(const history::History& history,
   }
 }
 
+void ReservationLog::record_committed_states(const Cluster& cluster) {
+  for (const VolumeScenario& scenario : context_.scenario.volumes) {
+    if (scenario.use != VolumeUse::kReservations || !cluster.volumes.contains(scenario.name)) continue;
+    const pb::VolumeRecord& volume = cluster.volumes.at(scenario.name);
+    const auto entry = cluster.metadata.content.find(fmt::format("volume/{}", volume.volume_id()));
+    pb::StoredVolume stored;
+    TWINBLOCK_CHECK(entry == cluster.metadata.content.end() || stored.ParseFromString(entry->second));
+    const pb::VolumeState& state = stored.state();
+    auto& [highest_version, changes] = committed_states_[volume.volume_id()];
+    const std::optional<pb::Reservation>& previous = changes.back().reservation;
+    if (state.volume().uuid() != volume.uuid() || state.state_version() < highest_version) {
+      if (previous) changes.push_back({context_.get_time_ns()});
+      continue;
+    }
+    highest_version = state.state_version();
+    if (!previous || previous->SerializeAsString() != state.reservation().SerializeAsString())
+      changes.push_back({context_.get_time_ns(), state.reservation()});
+  }
+}
+
+// The results do not order overlapping or unanswered commands. The commits show when the denial that
+// `command` has reported began and ended.
+void ReservationLog::check_committed_denial(history::History& history, const history::AttachEvent& attach,
+                                            const Command& command) const {
+  if (!committed_states_.contains(attach.volume_id)) return;
+  const std::vector<CommittedState>& changes = committed_states_.at(attach.volume_id).changes;
+  const auto is_denial = [&](const CommittedState& state) {
+    return state.reservation && !has_write_access(*state.reservation, attach.node);
+  };
+  const auto is_result = [&](const CommittedState& state) {
+    return state.reservation->generation() == command.result->generation() &&
+           state.reservation->type() == command.result->type();
+  };
+  for (auto first = std::ranges::find_if(changes, is_denial); first != changes.end();) {
+    const auto end = std::find_if_not(first, changes.end(), is_denial);
+    const int64_t end_ns = end == changes.end() ? history::kNever : end->commit_ns;
+    if (first->commit_ns < command.response_ns && end_ns > command.invoke_ns &&
+        std::any_of(first, end, is_result)) {
+      context_.count_event("check.committed_denial");
+      check_denial(attach, command.response_ns, end_ns);
+      if (std::prev(first)->reservation)
+        history.fences.push_back({attach.volume_id,
+                                  attach.attachment_id,
+                                  {},
+                                  command.invoke_ns,
+                                  command.response_ns,
+                                  first->commit_ns});
+      return;
+    }
+    first = std::find_if(end, changes.end(), is_denial);
+  }
+}
+
 void ReservationLog::check_commands(history::History& history) const {
   std::map<uint64_t, std::vector<const Command*>> commands_by_volume;
   for (const Command& command : commands_) {
@@ -112,6 +167,8 @@ void ReservationLog::check_commands(history::History& history) const {
     bool had_access = true;
     for (size_t index = 0; index < commands.size(); ++index) {
       const Command& command = *commands[index];
+      if (command.result && !has_write_access(*command.result, attach.node))
+        check_committed_denial(history, attach, command);
       const bool is_known = is_isolated(command, commands);
       const bool has_access = is_known && has_write_access(*command.result, attach.node);
       const bool is_last = index + 1 == commands.size();

@@ -188,14 +188,14 @@ class SeedExecution {
     return error_counts.contains(ErrorCode::kDataLoss) ? error_counts.at(ErrorCode::kDataLoss) : 0;
   }
 
-  // The requests that have failed since `start_ns`, and include a block that may be unreadable.
+  // The requests that have failed since `start_ns`, and need a block that may be unreadable.
   uint64_t count_explained_failures(int64_t start_ns) const {
     std::set<int64_t> response_times;  // Commands that arrive together share their invoke_ns.
     for (const history::Operation& operation : context_.get_operations()) {
       if (operation.outcome != history::Outcome::kFailed || operation.response_ns < start_ns) continue;
       const BlockRange* block = damage_.find_block(operation);
-      if (block != nullptr &&
-          (oracle_.may_be_unreadable(*block) || oracle_.may_be_refused(operation, block->segment.group_id)))
+      if (block != nullptr && ((oracle_.may_be_unreadable(*block) && needs_block_content(operation)) ||
+                               oracle_.may_be_refused(operation, block->segment.group_id)))
         response_times.insert(operation.response_ns);
     }
     return response_times.size();

@@ -84,6 +84,7 @@ void FrontEndMachine::start() {
 }
 
 void FrontEndMachine::destroy() {
+  last_crash_ns_ = context_.get_time_ns();
   daemon_.kill();
   if (client_.get_process().is_powered()) return;
   daemon_.remove_sockets_and_state();

@@ -27,9 +27,13 @@ class FrontEndMachine final : public ClientProgram, public ExportObserver {
   }
   bool is_draining() const override;
   TimePoint get_daemon_time() const override { return client_.get_process().get_time(); }
-  bool may_fail_write(const history::Operation& operation) const override {
-    return oracle_.may_fail_write(operation);
+  bool may_fail_write(const history::Operation& operation, bool keeps_version) const override {
+    // L4, L8: every replica has lost the lock of a shared write.
+    return oracle_.may_fail_write(operation, keeps_version) ||
+           context_.has_marked_since(client_.get_process(), "l4_error", operation.invoke_ns) ||
+           context_.has_marked_since(client_.get_process(), "l8_error", operation.invoke_ns);
   }
+  bool has_crashed_since(int64_t start_ns) const override { return last_crash_ns_ > start_ns; }
   AmbiguousWrites& get_ambiguous_writes() override { return ambiguous_writes_; }
   std::vector<RequestPointer>& get_writes(const std::string& volume_name) override {
     return writes_[volume_name];
@@ -73,6 +77,7 @@ class FrontEndMachine final : public ClientProgram, public ExportObserver {
   DaemonOptions options_;
   DaemonProcess daemon_;
   bool is_holding_ = false;
+  int64_t last_crash_ns_ = 0;
   std::optional<Duration> restart_time_;
   std::map<uint64_t, ExportIdentity> identities_;  // By instance id.
   std::set<uint64_t> connected_instance_ids_;

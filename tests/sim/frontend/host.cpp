@@ -148,15 +148,15 @@ void Host::note_overlaps(const RequestPointer& request) {
   writes.push_back(request);
 }
 
-// A file system, whose writes never overlap, must survive a crash of the daemon or a lost connection. So a
-// working exclusive export may fail such a write only if it is ambiguous, which changes `status` to kBusy, or
-// for a timeout or lost data. NBD reports all three alike.
+// A host must survive a crash of the daemon or a lost connection. So a working export may fail a write only
+// if it is ambiguous, which changes `status` to kBusy, or for a timeout, lost data or a lost lock. NBD
+// reports all of them alike. An attachment reserves 1/40 of its timeout for the reply.
 void Host::check_continuity(const HostRequest& request, Status& status, Duration latency) {
   if (request.kind == OperationKind::kRead) return;
   if (request.connections.size() > 1 && !request.overlaps_write) context_.count_event("check.continuity");
   const bool is_io_error =
       status.get_code() == ErrorCode::kIoError || status.get_code() == ErrorCode::kDataLoss;
-  if (!is_io_error || !is_export_working() || latency > AttachOptions().io_timeout * 9 / 10) return;
+  if (!is_io_error || !is_export_working() || latency > AttachOptions().io_timeout * 39 / 40) return;
   if (target_.observer.get_ambiguous_writes().consume_original(request, *this)) {
     if (!request.overlaps_write && get_mode() == pb::ATTACHMENT_MODE_EXCLUSIVE)
       context_.count_event("front_end.ambiguous_write_failed.exclusive_without_overlap");
@@ -164,18 +164,19 @@ void Host::check_continuity(const HostRequest& request, Status& status, Duration
     return;
   }
   // A late error can be from a detach that a crash has interrupted, after which the export works again.
-  if (!request.connections.back()->is_open(HostConnection::Side::kDaemon)) return;
-  if (request.overlaps_write || get_mode() != pb::ATTACHMENT_MODE_EXCLUSIVE) return;
-  if (std::ranges::any_of(request.operations, [this](const history::Operation* operation) {
-        return target_.observer.may_fail_write(*operation);
+  if (target_.observer.has_crashed_since(request.operations.front()->invoke_ns) &&
+      !request.connections.back()->is_open(HostConnection::Side::kDaemon))
+    return;
+  const bool keeps_version = request.overlaps_write || get_mode() != pb::ATTACHMENT_MODE_EXCLUSIVE;
+  if (std::ranges::any_of(request.operations, [&](const history::Operation* operation) {
+        return target_.observer.may_fail_write(*operation, keeps_version);
       }))
     return context_.count_event("front_end.write_failed_by_data_loss");
   context_.report_violation(
       "continuity",
-      fmt::format(
-          "transmission {} of a {} of attachment {} at offset_bytes={} overlapped no write, but failed: {}",
-          request.connections.size(), request.kind == OperationKind::kDiscard ? "discard" : "write",
-          to_integer(get_id()), request.ranges.front().offset_bytes, status));
+      fmt::format("transmission {} of a {} of attachment {} at offset_bytes={} failed: {}",
+                  request.connections.size(), request.kind == OperationKind::kDiscard ? "discard" : "write",
+                  to_integer(get_id()), request.ranges.front().offset_bytes, status));
 }
 
 Task<bool> Host::wait_for_connections(RequestPointer request, bool (*is_done)(const HostConnection&)) {

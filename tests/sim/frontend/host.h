@@ -63,8 +63,9 @@ class ExportObserver {
   virtual bool is_draining() const = 0;
   // The clock that the IO timeout uses, which a fault may step or speed up.
   virtual TimePoint get_daemon_time() const = 0;
-  // Whether the injected faults explain a "data loss" error for one block of a write.
-  virtual bool may_fail_write(const history::Operation& operation) const = 0;
+  // Whether the injected faults explain an IO error for one block of a write. See LossOracle.
+  virtual bool may_fail_write(const history::Operation& operation, bool keeps_version) const = 0;
+  virtual bool has_crashed_since(int64_t start_ns) const = 0;
   virtual AmbiguousWrites& get_ambiguous_writes() = 0;
   // Includes the writes in flight of all hosts of the machine.
   virtual std::vector<RequestPointer>& get_writes(const std::string& volume_name) = 0;
