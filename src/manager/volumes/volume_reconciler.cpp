@@ -83,6 +83,8 @@ void VolumeReconciler::finish_repairs(Volume& volume, size_t group_index) {
                                                 : group.unrepaired_volume_ids.erase(volume_id) > 0;
   if (is_changed) {
     mark_coverage(fence.is_out_of_space ? "manager_unrepaired_volume" : "manager_repaired_volume");
+    // R11: until now, the list has stood for the fences whose repairs were incomplete.
+    if (!fence.is_out_of_space) record_fence(state_, group, volume.get_id());
     group.is_epoch_requested = true;
     state_.wake_group(group);
   }

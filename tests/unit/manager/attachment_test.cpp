@@ -1,3 +1,4 @@
+#include "protocol/salvage_record.h"
 #include "unit/manager/manager_fixture.h"
 
 namespace twinblock::manager {
@@ -121,6 +122,27 @@ TEST_F(AttachmentTest, FenceOnFullDriveCompletesInEpochWithExactReads) {
   expect_admin(kFenceRequest);
   simulation.run_for(100ms);
   EXPECT_EQ(get_group().unrepaired_volume_ids_size(), 0);
+}
+
+TEST_F(AttachmentTest, UnrepairedFenceStaysInTheHistoryAfterTheFenceOfAReader) {
+  get_replica_target(0).is_out_of_repair_space = true;
+  for (int fence_count = 0; fence_count < 2; ++fence_count) {
+    ASSERT_TRUE(attach(*node_a, "SHARED").is_ok());
+    expect_admin(kFenceRequest);
+  }
+  const uint32_t write_epoch = get_group().epoch();
+  const uint64_t volume_id = get_group().unrepaired_volume_ids(0);
+  get_replica_target(0).is_out_of_repair_space = false;
+  set_copies_completing(false);
+  StubTarget& mirror = get_replica_target(1);
+  mirror.crash();
+  simulation.run_for(1s);
+  ASSERT_TRUE(attach(*node_a, "READ_ONLY").is_ok());
+  expect_admin(kFenceRequest);
+  mirror.start();
+  simulation.run_for(3s);
+  ASSERT_TRUE(get_group().has_fence_history() && get_group().unrepaired_volume_ids().empty());
+  EXPECT_GT(get_first_unfenced_epoch(get_group().fence_history(), volume_id), write_epoch);
 }
 
 TEST_F(AttachmentTest, FenceSurvivesManagerRestart) {
