@@ -89,6 +89,8 @@ Task<Status> merge_into_full_drive(ReplicaContext& context, int source_index, Se
     const Status status = co_await context.copy_data(source_index, segment, {&run, 1}, damaged_runs);
     if (status.is_ok()) continue;
     if (status.get_code() != ErrorCode::kNoSpace || !may_omit_data(context, run)) co_return status;
+    // R11: a pending write need not take effect, and no member could repair its block.
+    if (context.group.replicas(source_index).is_former()) continue;
     TWINBLOCK_CO_RETURN_IF_ERROR(co_await record_omitted_block(context, segment, run));
   }
   co_return Status();

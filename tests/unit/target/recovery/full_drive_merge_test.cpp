@@ -28,6 +28,16 @@ TEST_F(FullDriveMergeTest, OmittedBlockNeedsNoOperatorIfItsMirrorHasANewerWrite)
   EXPECT_EQ(targets[0]->heartbeat.unreadable_blocks_size(), 0);
 }
 
+TEST_F(FullDriveMergeTest, PendingWriteOfAFormerReplicaThatDoesNotFitTearsNoBlock) {
+  write_to_mirror(false);
+  activate_epoch({{0}, {2, 3}});
+  record.mutable_fence_history()->set_first_unfenced_epoch(1);
+  merge_replicas({{.target_index = 0, .is_unproven = true},
+                  {.target_index = 2, .join_epoch = 3, .is_unproven = true},
+                  {.target_index = 1, .join_epoch = 4, .has_unknown_tail = true, .is_former = true}});
+  EXPECT_EQ(read_block(0, kLastMissingBlock), "unwritten");
+}
+
 TEST_F(FullDriveMergeTest, UnacknowledgedTornWriteIsRolledBackWithoutSpace) {
   write_to_mirror(true);
   activate_epoch({{0}, {1}, {2}});
