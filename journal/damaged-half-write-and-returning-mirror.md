@@ -12,7 +12,8 @@
 - **Wrong guesses:** The mirror's `complete_through_epoch` does not bound the reads, because it grows over epochs with one replica.
   The first version also lost a block whose last write on the mirror was an unsettled discard, which the simulator found.
   A tester then showed that it needed the original holder, whose restart after a rebuild leaves only copies of the version.
-- **Not covered:** The block is still replaced if a metadata recovery has lost the mirror's history, if it is beyond the mirror's 256
-  retained unsettled blocks, or if the mirror rejoins again while the block is torn.
+- **Later fixes:** A second rejoin dropped the content under the torn block. It now retains that content, and lists the version as torn
+  again before it restores it. The [limit of 256 retained blocks](rejoin-dropped-the-copies-of-omitted-blocks.md) is now 65,536.
+- **Not covered:** Retained blocks are in memory, so a crash of the mirror during its rejoin loses those that were unsettled or torn there.
 - **Tests:** `test_damaged_half_write_*`, `MissedWriteTest`, and the simulator's fault `half_write_outage` with its rejoin check.
 - **Cost:** One test of each run in a read reply, up to 1,024 ranges in memory for each replica, and three optional fields.

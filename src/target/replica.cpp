@@ -247,7 +247,11 @@ Task<> Replica::join_group(ReplicaContext& context) {
   copy_.reset();
   has_unique_content_ = has_finished_copy_ = false;
   if (is_rule_enabled(ProtocolRule::kRejoinDropsLocks)) locks_.release_all();
-  co_await retained_blocks_.load_unsettled_blocks(shard_.environment, context.store, group_id_);
+  size_t retained_block_count = 0;
+  for (const auto& [id, replica] : drive_.get_replicas())
+    retained_block_count += replica->retained_blocks_.get_block_count();
+  co_await retained_blocks_.load_unsettled_blocks(shard_.environment, context.store, group_id_,
+                                                  retained_block_count);
   if (has_damage()) transition_to(DamageState::kResynchronizing);
   if (is_rule_enabled(ProtocolRule::kE5) &&
       !co_await drive_.commit_change([&] { return context.store.mark_unsettled_suspect(group_id_); })) {

@@ -192,6 +192,14 @@ Task<Result<Epoch>> fetch_last_reveal_epoch(ReplicaContext& context, int holder_
   co_return reply->header.token == Token{} ? context.get_epoch() : get_token_epoch(reply->header.token);
 }
 
+Task<Status> list_as_torn(ReplicaContext& context, SegmentId segment, BlockRun damaged) {
+  TWINBLOCK_CO_RETURN_IF_ERROR(co_await store_without_data(context, segment, damaged));
+  // The manager must know of it when the copy completes, or it would offer no way to accept it.
+  damaged.flags |= kRunTorn;
+  context.report_unreadable_block(segment, damaged);
+  co_return Status();
+}
+
 // R8: the damaged write missed this replica while it was in_sync, so it may have the only current content.
 // Returns whether it has kept that. The holder of an unacknowledged write drops it after this copy (R4).
 Task<Result<bool>> keep_former_content(ReplicaContext& context, BlockRange block, const BlockStates& states,
@@ -208,6 +216,13 @@ Task<Result<bool>> keep_former_content(ReplicaContext& context, BlockRange block
     co_return false;
   const BlockRun& local = states[context.replica_index];
   if ((local.flags & (kRunSuspect | kRunDamaged | kRunLost)) != 0 || local.applied_epoch > last_epoch) {
+    // An earlier rejoin could not disprove the write, so the torn version must be durable before the content.
+    if (const auto previous = context.retained_blocks.find_previous_content(block, damaged.version)) {
+      context.has_unique_content = true;
+      TWINBLOCK_CO_RETURN_IF_ERROR(co_await list_as_torn(context, block.segment, damaged));
+      TWINBLOCK_CO_RETURN_IF_ERROR(co_await context.restore_block(block.segment, *previous));
+      co_return true;
+    }
     const std::optional<RetainedBlock> retained = context.retained_blocks.find_block(block);
     if (!retained || retained->run.applied_epoch > last_epoch || retained->run.version >= damaged.version)
       co_return false;
@@ -220,10 +235,7 @@ Task<Result<bool>> keep_former_content(ReplicaContext& context, BlockRange block
     if (!reveal_epoch.is_ok()) co_return reveal_epoch.get_status();
     if (*reveal_epoch <= Epoch{states[*index].applied_epoch}) co_return true;
   }
-  TWINBLOCK_CO_RETURN_IF_ERROR(co_await store_without_data(context, block.segment, damaged));
-  // The manager must know of it when the copy completes, or it would offer no way to accept it.
-  damaged.flags |= kRunTorn;
-  context.report_unreadable_block(block.segment, damaged);
+  TWINBLOCK_CO_RETURN_IF_ERROR(co_await list_as_torn(context, block.segment, damaged));
   co_return true;
 }
 

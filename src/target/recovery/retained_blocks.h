@@ -16,11 +16,16 @@ struct RetainedBlock {
 
 class RetainedBlocks {
  public:
-  // Keeps what an earlier call has loaded, as far as the limit allows.
-  Task<> load_unsettled_blocks(Environment& environment, BlockStore& store, GroupId group_id);
+  // Keeps what an earlier call has loaded, as far as the limits allow. `drive_block_count` is the sum of
+  // get_block_count() over the drive's replicas.
+  Task<> load_unsettled_blocks(Environment& environment, BlockStore& store, GroupId group_id,
+                               size_t drive_block_count);
+  size_t get_block_count() const { return blocks_.size() + previous_contents_.size(); }
   // Empty if there is none. Valid until the next change.
   ByteSpan find_intact_copy(const SegmentId& segment, const BlockRun& damaged) const;
   std::optional<RetainedBlock> find_block(const BlockRange& block) const;
+  // The content under a block that was torn with `torn_version`.
+  std::optional<RetainedBlock> find_previous_content(const BlockRange& block, Version torn_version) const;
   // R11: the fence history in a group record lacks the fences of its own epoch.
   void record_fence(VolumeId volume_id) {
     if (!blocks_.empty() || !discards_.empty()) fenced_volume_ids_.insert(volume_id);
@@ -30,8 +35,10 @@ class RetainedBlocks {
 
  private:
   Task<> load_block(BlockStore& store, BlockRange block);
+  Task<> load_previous_content(BlockStore& store, BlockRange block, Version torn_version);
 
   std::map<BlockRange, RunBuffer> blocks_;
+  std::map<std::pair<BlockRange, Version>, RunBuffer> previous_contents_;  // By torn version.
   std::vector<std::pair<SegmentId, BlockRun>> discards_;
   std::set<VolumeId> fenced_volume_ids_;
 };

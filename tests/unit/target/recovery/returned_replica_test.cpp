@@ -87,5 +87,28 @@ TEST_F(MissedWriteTest, MirrorWithoutAWitnessKeepsItsContentForAnOperator) {
   EXPECT_THAT(read_blocks(1, {0, 1}), ElementsAre("a", "u"));
 }
 
+TEST_F(MissedWriteTest, SecondRejoinKeepsTheContentUnderATornBlock) {
+  activate_epoch({{0}});
+  rejoin_mirror(0);
+  activate_epoch({{0}, {1}});
+  crash_target(1);
+  start_target(1);
+  rejoin_mirror();
+  activate_epoch({{0}, {1}});
+  simulation.run_for(2s);
+  EXPECT_THAT(read_blocks(1, {0, 1}), ElementsAre("torn", "torn"));
+  accept_torn_blocks({{0}, {1}});
+  EXPECT_THAT(read_blocks(1, {0, 1}), ElementsAre("a", "u"));
+}
+
+TEST_F(MissedWriteTest, MirrorKeepsItsContentAmongOver256UnsettledBlocks) {
+  for (uint32_t block = 64; block <= 320; block += kMaxDataBlockCount)
+    write({0, 1}, make_write(block, take_version(), 'u', kMaxDataBlockCount), false);
+  write({0}, make_write(383, take_version(), 'h'), false);
+  activate_epoch({{0}});
+  rejoin_mirror();
+  EXPECT_EQ(read_block(1, 383), "u");
+}
+
 }  // namespace
 }  // namespace twinblock::test
