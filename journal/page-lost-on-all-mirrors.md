@@ -11,9 +11,9 @@
 - **A bug that the fix caused:** The simulator found old data from a replica that had lost its last commit as well as the page, and was
   then confirmed. A replica that has merged with a damaged map and without a witness therefore uses no digest
   (`test_digest_of_a_restored_page_proves_nothing`).
-- **Not fixed:** The record does not say in which of a drive's recent merges the damage began, so the expired witness of an earlier one
-  also voids the digests. `test_stopped_replica_restores_the_page_that_merging_mirrors_have_lost` is expected to fail. A stored flag
-  that an unwitnessed merge sets, and the repair clears, would fix it.
+- **A limit of that fix:** The record did not say in which of a drive's recent merges the damage began, so the expired witness of an
+  earlier one also voided the digests. Each merge source now has a flag that says that it had a witness or ended without damage
+  (`test_stopped_replica_restores_the_page_that_merging_mirrors_have_lost`). A flag for the opposite would be absent after an earlier release.
 - **Tests:** `test_stopped_replica_restores_the_page_that_both_mirrors_have_lost` and
   `test_stopped_replica_does_not_restore_a_page_that_has_changed`.
 - **Cost:** 8 bytes for each map page, in memory and in the checkpoint, and a hash of each extent that a checkpoint writes.

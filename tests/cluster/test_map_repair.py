@@ -4,7 +4,6 @@ import pytest
 
 from drive_support import flip_bit, get_checkpoint_offset, get_map_page_offset, read_block
 from frontend_support import connect_nbd, run_program
-from harness.known_issue import expect_defect, known_issue
 from harness.machine import TWINBLOCK, wait_until
 from harness.releases import RELEASE_DIRECTORIES
 from maintenance_support import (
@@ -117,15 +116,8 @@ def test_stopped_replica_restores_the_page_that_both_mirrors_have_lost(start_clu
     check_volume(lose_page_on_both_mirrors(start_cluster, is_merged=False), "data", VOLUME_BYTES)
 
 
-@known_issue(
-    "a page digest is ignored if a merge finds the damage and an earlier merge's witness has expired"
-)
 def test_stopped_replica_restores_the_page_that_merging_mirrors_have_lost(start_cluster):
-    with open_volume(lose_page_on_both_mirrors(start_cluster, is_merged=True), "data") as handle:
-        assert read_block(handle, LAST_BLOCK) == make_block("data", LAST_BLOCK)
-        block = read_block(handle, 0)
-    with expect_defect():
-        assert block == make_block("data", 0)
+    check_volume(lose_page_on_both_mirrors(start_cluster, is_merged=True), "data", VOLUME_BYTES)
 
 
 def write_until_checkpoint(handle, drive_path):

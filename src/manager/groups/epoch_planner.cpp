@@ -78,6 +78,7 @@ class EpochPlanner {
     if (has_shared_target(record_) &&
         !std::ranges::all_of(members_, &Shard::supports_extended_salvage, &Drive::shard))
       return std::nullopt;
+    mark_intact_merges(group_, record_);
     mark_damaged_sources(group_, record_);
     protect_suspect_blocks(group_, record_);
     return std::move(record_);
@@ -306,6 +307,7 @@ class EpochPlanner {
     source.set_drive_checksum(compute_drive_checksum(assignment.drive->get_uuid()));
     source.set_damaged_commit_sequence(damaged_sequence);
     source.set_merge_epoch(record_.epoch());
+    source.set_has_current_pages(is_witnessed(*assignment.drive, incarnation));
     source.set_retained_commit_sequence(get_retained_sequence(assignment.drive->history, incarnation));
   }
 

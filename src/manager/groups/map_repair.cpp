@@ -58,10 +58,19 @@ const ReplicaAssignment* find_damaged_last_copy(const Group& group) {
   return is_repair_due ? &copy : nullptr;
 }
 
+void mark_intact_merges(const Group& group, pb::GroupRecord& next) {
+  if (group.get_active().phase() != pb::GROUP_PHASE_SERVING) return;
+  for (pb::MergeSource& source : *next.mutable_recent_merge_sources()) {
+    if (source.merge_epoch() < next.epoch() && source.damaged_commit_sequence() == 0)
+      source.set_has_current_pages(true);
+  }
+}
+
 bool may_have_outdated_pages(const Group& group, const ReplicaAssignment& copy) {
   return std::ranges::any_of(group.get_active().recent_merge_sources(), [&](const pb::MergeSource& source) {
     return source.drive_checksum() == compute_drive_checksum(copy.drive->get_uuid()) &&
-           source.damaged_commit_sequence() != 0 && !is_witnessed(*copy.drive, source.incarnation());
+           source.damaged_commit_sequence() != 0 && !source.has_current_pages() &&
+           !is_witnessed(*copy.drive, source.incarnation());
   });
 }
 
