@@ -3,8 +3,9 @@
 - **Found by:** The simulator, and a tester, which is a model, on real processes.
 - **Symptom:** The group stayed unavailable, although the evicted replica and its successor ran and together had every write.
 - **Cause:** The automatic salvage could not prove the evicted replica's unsettled blocks until the successor had copied them.
-- **Fix:** By R11 it can keep them if no fence has followed the eviction, so it then starts without the handover. It still waits after
-  such a fence, after a change of the leader, and if the successor had held the group before, because that one may have suspect blocks.
-- **Test:** `test_group_serves_from_the_evicted_replica_and_its_successor`.
-  `test_group_serves_from_the_evicted_replica_after_a_leader_change` is expected to fail.
+- **Fix:** By R11 it can keep them if no fence has followed the eviction, so it then starts without the handover. The metadata records the
+  eviction, so a new leader does the same. It still waits after such a fence, and if the manager knows that the successor has held the
+  group before, because that one may have a damaged map.
+- **Tests:** `test_group_serves_from_the_evicted_replica_and_its_successor` and
+  `test_group_serves_from_the_evicted_replica_after_a_leader_change`.
 - **Cost:** If that salvage cannot prove a block, the returning mirror needs a witness or `cluster confirm-drives`.

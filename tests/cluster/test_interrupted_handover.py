@@ -2,7 +2,6 @@
 
 from drive_support import find_offset
 from frontend_support import connect_nbd
-from harness.known_issue import expect_defect, known_issue
 from harness.machine import wait_until
 from maintenance_support import list_replicas, start_with_one_group, wait_for_target_state
 from metadata_support import attempt_read
@@ -60,8 +59,5 @@ def test_group_serves_from_the_evicted_replica_and_its_successor(start_cluster, 
     assert read_after_interrupted_handover(start_cluster, open_node, False) == ACKNOWLEDGED_BLOCK
 
 
-@known_issue("a new leader starts no automatic salvage from an evicted replica", is_strict=False)
 def test_group_serves_from_the_evicted_replica_after_a_leader_change(start_cluster, open_node):
-    block = read_after_interrupted_handover(start_cluster, open_node, True)
-    with expect_defect():
-        assert block == ACKNOWLEDGED_BLOCK
+    assert read_after_interrupted_handover(start_cluster, open_node, True) == ACKNOWLEDGED_BLOCK

@@ -27,7 +27,10 @@ void request_handover(ClusterState& state, Outbox& outbox, Group& group) {
   if (!pair || is_handover_complete(group, *pair) || state.get_time() < group.next_handover_time) return;
   const Drive& evicted_drive = *pair->evicted->drive;
   if (!evicted_drive.stored->is_slow() && !is_cut_from_source(group, evicted_drive, state.get_time())) return;
-  group.find_assignment(evicted_drive.get_uuid())->handover_epoch = group.get_active_epoch();
+  if (pair->evicted->stored->handover_epoch() != group.get_active().epoch()) {
+    state.edit_assignment(group, *group.find_assignment(evicted_drive.get_uuid()))
+        .set_handover_epoch(group.get_active().epoch());
+  }
   group.next_handover_time = state.get_time() + kRetryInterval;
   state.wake_group_at(group, group.next_handover_time);
   pb::Handover& query = *outbox.get_update(*pair->evicted->drive->shard).add_handover_queries();

@@ -124,11 +124,12 @@ bool is_automatic_salvage_running(const Group& group) {
          });
 }
 
-// R11: the salvage can keep the unsettled versions of the evicted replica. Only a successor that has held the
-// group before can have suspect blocks.
+// R11: the salvage can keep the unsettled versions of the evicted replica. The successor drops its
+// own at its activation. One that has held the group before may have a damaged map.
 bool can_skip_handover(const Group& group, const HandoverPair& pair) {
   const pb::StoredAssignment& successor = *pair.successor->stored;
-  return pair.evicted->handover_epoch == group.get_active_epoch() &&
+  return pair.evicted->stored->handover_epoch() == group.get_active().epoch() &&
+         pair.successor->progress.activation_confirmed == group.get_active_epoch() &&
          pair.evicted->drive->shard->supports_fence_history && !successor.was_in_sync() &&
          successor.received_intervals().empty() &&
          !has_fence_after(group, pair.evicted->stored->complete_through_epoch());

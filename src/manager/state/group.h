@@ -37,7 +37,6 @@ struct ReplicaAssignment {
   bool is_superfluous = false;
   bool has_displaced_member = false;  // It joined in place of another drive of its target.
   bool lacks_install_record = false;  // Of the epoch that was active at its last registration.
-  Epoch handover_epoch{};             // R9: the last in which it was evicted, and a handover was requested.
   // R5: the reachable incarnation, or 0, when a salvage was last requested. Empty if it was added later.
   std::optional<uint64_t> checked_incarnation;
 
