@@ -88,6 +88,7 @@ class LogStructuredStore final : public BlockStore {
         .used_bytes = std::min(capacity_count, state_.budget.get_used_block_count()) * kBlockSize,
         .commit_sequence = state_.log.get_commit_sequence(),
         .discarded_record_count = state_.superblock.log_start.discarded_record_count,
+        .has_found_watermark = state_.has_found_watermark,
         .checksum_failure_count = state_.counters.damaged_block_count + state_.counters.damaged_page_count,
         .commit_count = latencies.get_count(),
         .total_commit_time = latencies.get_sum(),

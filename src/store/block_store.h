@@ -77,6 +77,7 @@ struct StoreStatistics {
   // How often opening has found an unknown tail: entries after `commit_sequence` were damaged or unreadable.
   // They were torn, or were acknowledged and corrupted since; only a mirror or a witness can tell (R7).
   uint64_t discarded_record_count = 0;
+  bool has_found_watermark = false;     // R7: opening could tell an interrupted commit from a corrupted one.
   uint64_t checksum_failure_count = 0;  // Of blocks and metadata pages, since the store was opened.
   uint64_t commit_count = 0;
   Duration total_commit_time{};

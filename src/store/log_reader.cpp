@@ -49,6 +49,7 @@ class LogReader {
     LogPosition last_position;
     if (is_rule_enabled(ProtocolRule::kR7Watermark))
       watermark_ = co_await read_watermark(drive_, superblock_);
+    end.has_watermark = watermark_.has_value();
     for (uint32_t reread_count = 0;;) {
       auto record = co_await read_record(end.position);
       if (!record.is_ok()) co_return record.get_status();

@@ -28,7 +28,8 @@ std::optional<LogRecord> decode_record(const Geometry& geometry, uint64_t salt, 
 
 struct LogEnd {
   LogPosition position;
-  bool has_unknown_tail = false;          // A record at `position` has damaged or unreadable entries.
+  bool has_unknown_tail = false;  // A record at `position` has damaged or unreadable entries.
+  bool has_watermark = false;
   std::optional<TornRecord> torn_record;  // Before `position`. The superblock lacks it, but has room for it.
   bool has_degraded_record = false;
   std::set<uint64_t> stale_copy_offsets;  // Where a header copy of a record at `position` may be.

@@ -164,6 +164,7 @@ Task<Status> recover_store(StoreState& state, Drive& drive) {
   Result<LogEnd> end = co_await replay_log(
       drive, state.superblock, [&](const LogRecord& record) { return replayer.apply_record(record); });
   if (!end.is_ok()) co_return end.get_status();
+  state.has_found_watermark = end->has_watermark;
   state.zones.pin_zones(state.map.get_torn_blocks().list_data_sectors());
   state.zones.finish_restore();
   state.zones.set_zone_initializer(std::bind_front(erase_stale_records, std::ref(state)));

@@ -79,6 +79,7 @@ struct StoreState {
   Semaphore superblock_lock;
   std::vector<Sector> checkpoint_sectors;  // Each page is followed by its copy, if the superblock names one.
   bool needs_checkpoint = false;  // Opening has found only one intact copy of a record or checkpoint page.
+  bool has_found_watermark = false;
   // Every read waits for this log record: the last that deletes a segment or changes the torn blocks.
   uint64_t read_barrier_sequence = 0;
   bool has_unreplaced_damaged_page = false;

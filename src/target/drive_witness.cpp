@@ -50,6 +50,7 @@ Task<Status> DriveWitness::start(ShardContext& shard, BlockStore& store, const D
   append_start(history_, shard.options.incarnation, opened_sequence);
   history_.mutable_starts()->rbegin()->set_follows_lost_commits(std::ranges::any_of(
       final_sequences_, [&](const auto& entry) { return entry.second > opened_sequence; }));
+  history_.mutable_starts()->rbegin()->set_has_watermark(store.get_statistics().has_found_watermark);
   update_hardware_id(*history_.mutable_medium(), drive.get_hardware_ids().medium_id, opened_sequence);
   update_hardware_id(*history_.mutable_host(), drive.get_hardware_ids().host_id, opened_sequence);
   for (;;) {

@@ -88,10 +88,6 @@ def test_restored_mirrors_without_witnesses_return_no_old_data(start_cluster, op
         assert result != OLD_BLOCK
 
 
-@known_issue(
-    "a restored mirror without a witness disproves a write that is corrupt in the other's last commit",
-    is_strict=False,
-)
 def test_restored_mirror_beside_a_corrupt_last_commit_returns_no_old_data(start_cluster, open_node):
     """The write must still be the last log record at the power loss."""
     cluster, (corrupt_id, restored_id) = start_with_one_group(start_cluster, targets=2)
@@ -107,8 +103,7 @@ def test_restored_mirror_beside_a_corrupt_last_commit_returns_no_old_data(start_
     cluster.erase_commit_counters()
     cluster.start()
     result = attempt_read(open_node("reader"))
-    with expect_defect():
-        assert result != OLD_BLOCK
+    assert result != OLD_BLOCK
 
 
 def restore_members_after_resent_write(start_cluster):

@@ -230,6 +230,8 @@ class EpochPlanner {
       replica.set_has_unknown_tail(is_member_absent ? !is_proven(group_, assignment)
                                                     : has_unknown_tail(group_, assignment));
       replica.set_is_unproven(!is_proven(group_, assignment));
+      replica.set_has_watermark(
+          has_left_watermark(*assignment.drive, get_serving_incarnation(group_, assignment)));
       replica.set_has_damaged_map(
           assignment.stored->is_damaged() ||
           (assignment.replica->has_damaged_map() && !assignment.stored->is_copy_complete()));

@@ -46,12 +46,14 @@ bool proves_unacknowledged(const pb::Replica& replica, const BlockRun& state, co
 }
 
 // The same for the replica at `index`. An unproven one may be a restored image, and counts only because a
-// power loss on all members must need no operator. No power loss explains damage on a proven member.
+// power loss on all members must need no operator. No power loss explains damage on a member with a
+// proof or a watermark.
 bool proves_unacknowledged(const pb::GroupRecord& group, const BlockStates& states, int index,
                            const BlockRun& damaged) {
   if (group.replicas(index).is_unproven()) {
     for (int other = 0; other < group.replicas_size(); ++other) {
-      if (!group.replicas(other).is_unproven() && states[other].has_flag(kRunDamaged) &&
+      const pb::Replica& holder = group.replicas(other);
+      if ((!holder.is_unproven() || holder.has_watermark()) && states[other].has_flag(kRunDamaged) &&
           states[other].version >= damaged.version)
         return false;
     }

@@ -273,9 +273,7 @@ TEST_P(DamagedSourceTest, RefusesARestoredMirrorThatHasMergedWithADamagedSource)
 
 INSTANTIATE_TEST_SUITE_P(Commits, DamagedSourceTest, testing::Bool());
 
-using KnownIssueOfRollbackGuard = RollbackTest;
-
-TEST_F(KnownIssueOfRollbackGuard, AcceptsAMergeWhoseDamageIsInAnotherVolume) {
+TEST_F(RollbackTest, AcceptsAMergeWhoseDamageIsInAnotherVolume) {
   const auto [name, other_name] = create_volumes_in_one_group();
   Client& client = attach(kExclusive, 10s, name);
   Client& other = attach(kExclusive, 10s, other_name);
@@ -287,9 +285,10 @@ TEST_F(KnownIssueOfRollbackGuard, AcceptsAMergeWhoseDamageIsInAnotherVolume) {
   restart_mirrors({0});
   simulation_.run_for(20s);
   ASSERT_TRUE(read_bytes(attach(kReadOnly, 10s, name), 0) == make_bytes(1));
-  const ErrorCode read_code = get_read_result(client);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_code, ErrorCode::kOk), "read_code");
+  EXPECT_EQ(get_read_result(client), ErrorCode::kOk);
 }
+
+using KnownIssueOfRollbackGuard = RollbackTest;
 
 TEST_F(KnownIssueOfRollbackGuard, AcceptsIntactMirrorsAfterMoreMergesThanTheRecordLists) {
   Client& client = attach(kExclusive);
