@@ -38,8 +38,12 @@ std::vector<LogEntry> encode_record_entries(const std::string& key, const std::o
   return entries;
 }
 
+// R5: the epoch distinguishes it from the suspect run of a damaged map page.
 BlockRun make_suspect_run(const BlockRun& run) {
-  return {.first_block = run.first_block, .block_count = run.block_count, .flags = kRunSuspect};
+  return {.first_block = run.first_block,
+          .block_count = run.block_count,
+          .flags = kRunSuspect,
+          .applied_epoch = run.applied_epoch};
 }
 
 class LogStructuredStore final : public BlockStore {

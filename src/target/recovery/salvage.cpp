@@ -58,16 +58,22 @@ bool may_hide_version(const pb::GroupRecord& group, RunSpan runs, int index, uin
          may_be_superseded(runs[index], last_epoch + 1);
 }
 
+// A damaged map page hides all writes that the replica has received. A rejoin hides only those before it, and
+// its suspect runs keep their epoch.
+bool shows_writes_since(const BlockRun& run, uint32_t join_epoch) {
+  return !run.has_flag(kRunSuspect) || (run.applied_epoch != 0 && run.applied_epoch < join_epoch);
+}
+
 // Returns the last epoch up to which one replica has received every write from `first_epoch` on, or 0. Only a
 // replica that was complete covers the epoch 0.
 uint32_t find_last_covered_epoch(const pb::GroupRecord& group, RunSpan runs, uint32_t first_epoch) {
   uint32_t last_epoch = 0;
   for (int index = 0; index < group.replicas_size(); ++index) {
-    // A damaged map page or a rejoin hides the writes that the replica has received.
-    if (runs[index].has_flag(kRunSuspect)) continue;
     const pb::SalvageSource& source = group.replicas(index).salvage_source();
-    if (source.continuous_since_epoch() != 0 && source.continuous_since_epoch() <= first_epoch)
+    const uint32_t since_epoch = source.continuous_since_epoch();
+    if (since_epoch != 0 && since_epoch <= first_epoch && shows_writes_since(runs[index], since_epoch))
       return group.epoch();
+    if (runs[index].has_flag(kRunSuspect)) continue;
     const uint32_t complete_epoch = source.complete_through_epoch();
     if (!may_hide_version(group, runs, index, complete_epoch, complete_epoch))
       last_epoch = std::max(last_epoch, complete_epoch);

@@ -265,7 +265,7 @@ class Scenario {
       if (is_deletion && index / kBlockCount == segment_index) block = kNeverWritten;
       if (!is_deletion && kSegments[index / kBlockCount].group_id == segment.group_id &&
           block.has_flag(kRunUnsettled)) {
-        block = {.flags = kRunSuspect};
+        block = {.flags = kRunSuspect, .applied_epoch = block.applied_epoch};
       }
     }
     BlockStore& store = *harness_.store;
