@@ -7,11 +7,14 @@
 - **Fix:** Rule R11. A failed write may take effect until its fence, so keeping the version is right in both cases if no fence has
   followed. The manager now records in each group the epoch of each volume's last fence. A term of an earlier release, a metadata
   recovery and a restart of all replicas count as a fence. A partial write from a later epoch has a lower version, and must still win.
-- **Not fixed:** After a fence or detach of a writer of that volume, the blocks are lost as before. An acknowledged write and one that
-  only the crashed replica received then leave the same drives, and a read after the fence may have returned the old value. The fence
-  would have to wait until a replacement has every recently settled block, which two targets never allow. That was not built.
-  An unsettled resend on a replica that has rejoined is lost too, since it may have replaced a higher, suspect version
-  (`KnownIssue.SalvageKeepsAResendThatARejoiningReplicaHasNotSettled`).
-- **Tests:** `test_salvage_keeps_the_last_write_of_a_crashed_replica`, `test_salvage_does_not_apply_a_fenced_write`, `UnfencedWriteTest`,
-  and the oracle, which now requires these blocks. `test_salvage_keeps_the_last_write_of_a_fenced_writer` is expected to fail.
-- **Cost:** Optional fields. The first fence of a volume in each epoch of a group also writes that group's metadata record.
+- **After a fence:** An acknowledged write and one that only the crashed replica received leave the same drive there, so the mirror must
+  tell them apart beforehand. Each replica remembers its last 128 settled writes, and stores them when a mirror leaves. The survivor of two
+  mirrors adds its unsettled ones. It reports them before a fence completes, and after its own restart. The salvage keeps those versions.
+- **Rejected:** A fence that waits for a replacement never ends on two targets. A report in every failover would add 5 KiB for each group
+  to that commit.
+- **Not covered:** After a fence, the older writes are still lost if over 128 were unsettled in one group. So are all after a metadata
+  recovery, or if the mirror crashed before it had activated the epoch without the first replica.
+- **Tests:** `test_salvage_keeps_the_last_write_*`, `test_salvage_does_not_apply_a_fenced_write`, `UnfencedWriteTest`,
+  `RecoveryTest.SalvageAfterAFenceKeepsOnlyTheWritesThatTheMirrorHad`, and the oracle, which requires the unfenced blocks.
+- **Cost:** Optional fields. The first fence of a volume in each epoch of a group also writes that group's metadata record. Each settle
+  stores 40 bytes in a buffer of 5 KiB for each replica.

@@ -114,6 +114,7 @@ void DataConnection::execute_request(DataRequest& request, Replica* replica) {
       // R8: a version that only this replica holds must not look acknowledged.
       if (replica->admits_clients() && !replica->admits_client_writes()) return;
       locks.get_combiner().note_settled_runs(header.range.segment, to_span(request.runs));
+      replica->get_mirrored_writes().note_settled_runs(header.range.segment, to_span(request.runs));
       return replica->get_drive().get_store().settle(header.range.segment, to_span(request.runs));
     case Opcode::kProbe:
       if (const Status status = check_probed_lock(header, locks, shard_.volumes); !status.is_ok())

@@ -72,6 +72,8 @@ void Replica::restore(const StoredReplica& stored) {
   active_record_ = stored.report.active_record();
   const auto& drive_uuids = stored.report.installed_drive_uuids();
   installed_drive_uuids_.assign(drive_uuids.begin(), drive_uuids.end());
+  dropped_writes_.restore(stored.report);
+  mirrored_writes_.restore(stored.report);
   if (stored.has_damage) transition_to(DamageState::kUnhandled);
   if (!stored.report.has_unreadable_blocks()) return;
   unreadable_blocks_.mark_incomplete();
@@ -96,8 +98,12 @@ Task<bool> Replica::store_record() {
   return drive_.commit_change([this] {
     std::optional<std::string> value;
     // The record of a replica that is being deleted stays until its data is gone.
-    if (is_stored() || !drive_.get_store().list_segments(group_id_).empty())
-      value = encode_replica({make_report(), has_damage()}, shard_.metadata_revision);
+    if (is_stored() || !drive_.get_store().list_segments(group_id_).empty()) {
+      StoredReplica stored{make_report(), has_damage()};
+      dropped_writes_.add_to_record(stored.report);
+      *stored.report.mutable_mirrored_writes() = mirrored_writes_.get_ranges();
+      value = encode_replica(stored, shard_.metadata_revision);
+    }
     return drive_.get_store().put_record(make_replica_key(group_id_), std::move(value));
   });
 }
@@ -142,19 +148,43 @@ void Replica::install(const pb::GroupRecord& record) {
     transition_to(ServiceState::kInstalled);
     start_reporting();
   }
-  tasks_.spawn(complete_install(epoch, record.phase() == pb::GROUP_PHASE_SERVING && !is_writable(record)));
+  tasks_.spawn(complete_install(record));
 }
 
-Task<> Replica::complete_install(Epoch epoch, bool will_serve_alone) {
+Task<> Replica::complete_install(pb::GroupRecord record) {
+  const Epoch epoch{record.epoch()};
   const Semaphore::Permit permit = co_await transition_lock_.acquire();
   if (!is_current(epoch) || !co_await store_record()) co_return;
   if (!drive_.check_result(co_await drive_.get_store().drain())) co_return;
-  if (will_serve_alone) {
-    pb::UnmirroredWrites writes = co_await list_unmirrored_writes(drive_.get_store(), group_id_);
+  pb::UnmirroredWrites writes;
+  if (record.phase() == pb::GROUP_PHASE_SERVING && !is_writable(record)) {
+    writes = co_await list_unmirrored_writes(drive_.get_store(), group_id_);
     writes.set_epoch(to_integer(epoch));
-    *shard_.reporter->get_pending_result().add_unmirrored_writes() = std::move(writes);
+    *shard_.reporter->get_pending_result().add_unmirrored_writes() = writes;
   }
+  mirrored_writes_.record_epoch_change(active_record_, record, writes.ranges());
+  // R11: a restart of all replicas counts as a fence.
+  if (!has_served_in_sync_) report_mirrored_writes(std::nullopt);
+  if (record.phase() == pb::GROUP_PHASE_SALVAGING) co_await report_hidden_writes(epoch);
   set_group_epoch(*shard_.reporter->get_pending_result().add_installs(), epoch);
+}
+
+Task<> Replica::report_hidden_writes(Epoch epoch) {
+  auto ranges = co_await dropped_writes_.list_hidden_writes(drive_.get_store(), group_id_);
+  if (!ranges) co_return;
+  pb::ReplicaWrites& writes = *shard_.reporter->get_pending_result().add_hidden_writes();
+  set_group_epoch(*writes.mutable_replica(), epoch);
+  *writes.mutable_ranges() = std::move(*ranges);
+}
+
+void Replica::report_mirrored_writes(std::optional<VolumeId> volume_id) {
+  pb::ReplicaWrites writes;
+  for (const pb::VersionedRange& entry : mirrored_writes_.get_ranges()) {
+    if (!volume_id || VolumeId{entry.volume_id()} == *volume_id) *writes.add_ranges() = entry;
+  }
+  if (writes.ranges().empty()) return;
+  set_group_epoch(*writes.mutable_replica(), installed_epoch_);
+  *shard_.reporter->get_pending_result().add_mirrored_writes() = std::move(writes);
 }
 
 void Replica::note_active_record(const pb::GroupRecord& record) {
@@ -203,6 +233,7 @@ Task<bool> Replica::prepare_service(ReplicaContext& context) {
     // A former replica has not held its locks throughout (L4).
     if (phase == pb::GROUP_PHASE_SALVAGING) locks_.release_all();
     if (has_damage()) co_await prepare_damaged_replica(context);
+    if (has_served_in_sync_ && !has_damage()) dropped_writes_.clear();
     if (phase == pb::GROUP_PHASE_SALVAGING) drive_.check_result(co_await prepare_salvage_source(context));
   } else if (phase == pb::GROUP_PHASE_MERGING) {
     if (has_damage() && does_merge_rely_on_own_map(context)) transition_to(DamageState::kUnhandled);
@@ -252,7 +283,11 @@ Task<> Replica::join_group(ReplicaContext& context) {
     retained_block_count += replica->retained_blocks_.get_block_count();
   co_await retained_blocks_.load_unsettled_blocks(shard_.environment, context.store, group_id_,
                                                   retained_block_count);
+  const pb::UnmirroredWrites unsettled_writes = co_await list_unmirrored_writes(context.store, group_id_);
   if (has_damage()) transition_to(DamageState::kResynchronizing);
+  mirrored_writes_.clear();
+  if (dropped_writes_.add_writes(unsettled_writes, has_damage()) && !co_await store_record())
+    co_return transition_to(DamageState::kUnhandled);
   if (is_rule_enabled(ProtocolRule::kE5) &&
       !co_await drive_.commit_change([&] { return context.store.mark_unsettled_suspect(group_id_); })) {
     co_return transition_to(DamageState::kUnhandled);
@@ -315,6 +350,8 @@ Task<> Replica::complete_deletion(pb::ReplicaDeletion deletion, bool has_data) {
       co_return;
     transition_to(DamageState::kIntact);
     unreadable_blocks_.clear();
+    dropped_writes_.clear();
+    mirrored_writes_ = {};
     retained_blocks_.clear();
     if (!co_await store_record() || !co_await drive_.erase_unused_descriptors()) co_return;
   }
@@ -496,6 +533,7 @@ void Replica::forget_repairs() {
 Task<> Replica::run_repair(pb::RepairRequest request) {
   retained_blocks_.record_fence(VolumeId{request.volume_id()});
   const VolumeId volume_id{request.volume_id()};
+  report_mirrored_writes(volume_id);
   co_await service_->reverter.revert_volume(volume_id, [this, volume_id] {
     const VolumeEntry* volume = shard_.volumes.find_volume(volume_id);
     return volume != nullptr && std::ranges::any_of(volume->attachment_ids, [&](AttachmentId id) {

@@ -18,6 +18,7 @@
 #include "target/recovery/replica_copy.h"
 #include "target/recovery/replica_repair.h"
 #include "target/recovery/revealed_blocks.h"
+#include "target/recovery/write_history.h"
 #include "target/recovery/write_reverter.h"
 #include "target/replica_state.h"
 #include "target/shard_context.h"
@@ -97,6 +98,7 @@ class Replica : public AutoUnlinkHook {
   TargetDrive& get_drive() const { return drive_; }
   LockTable& get_locks() { return locks_; }
   RevealedBlocks& get_revealed_blocks() { return revealed_blocks_; }
+  MirroredWrites& get_mirrored_writes() { return mirrored_writes_; }
   OmittedBlocks& get_omitted_blocks() { return omitted_blocks_; }
   pb::ReplicaReport make_report() const;
   // Joins ShardContext::reporting_replicas.
@@ -139,7 +141,10 @@ class Replica : public AutoUnlinkHook {
   Task<> record_damage();
   // Makes the store find all damaged metadata of the group now: each later find costs another epoch.
   Task<> find_metadata_damage();
-  Task<> complete_install(Epoch epoch, bool will_serve_alone);
+  Task<> complete_install(pb::GroupRecord record);
+  Task<> report_hidden_writes(Epoch epoch);
+  // Without `volume_id`, those of all volumes.
+  void report_mirrored_writes(std::optional<VolumeId> volume_id);
   Task<> complete_activation(pb::GroupRecord record);
   // The durable steps between an activation and serving. Returns false if the drive has failed.
   Task<bool> prepare_service(ReplicaContext& context);
@@ -176,6 +181,8 @@ class Replica : public AutoUnlinkHook {
   RetainedBlocks retained_blocks_;
   RevealedBlocks revealed_blocks_{unreadable_blocks_};
   OmittedBlocks omitted_blocks_;
+  DroppedWrites dropped_writes_;
+  MirroredWrites mirrored_writes_;
   bool has_finished_copy_ = false;   // Since the last join.
   bool has_unique_content_ = false;  // See pb::CopyComplete. Since the last join.
 

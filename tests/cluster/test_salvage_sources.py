@@ -5,7 +5,6 @@ import pytest
 from drive_support import read_block
 from frontend_support import connect_nbd
 from half_write_support import write_to_one_mirror
-from harness.known_issue import expect_defect, known_issue
 from harness.machine import TWINBLOCK, wait_until
 from maintenance_support import (
     VOLUME_BYTES,
@@ -196,14 +195,28 @@ def test_salvage_does_not_apply_a_fenced_write(start_cluster):
     assert salvage_after_fence(cluster, server) in (None, make_block("data", 0))
 
 
-@known_issue("after a fence, a salvage loses the last writes before a replica's crash", is_strict=False)
 def test_salvage_keeps_the_last_write_of_a_fenced_writer(start_cluster):
     cluster, _ = start_with_one_group(start_cluster, targets=2)
     handle = connect_nbd((server := cluster.serve("data")).get_uri())
     handle.pwrite(make_block("last", 0), 0)
     block = salvage_after_fence(cluster, server)
-    with expect_defect():
-        assert block == make_block("last", 0)
+    assert block == make_block("last", 0)
+
+
+def test_salvage_keeps_the_last_write_after_a_restart_of_the_mirror(start_cluster):
+    cluster, _ = start_with_one_group(start_cluster, targets=2)
+    handle = connect_nbd(cluster.serve("data").get_uri())
+    handle.pwrite(make_block("last", 0), 0)
+    cluster.kill("target-2")
+    assert read_block(handle, 1) == make_block("data", 1)
+    cluster.kill("target-1")
+    start_targets(cluster, "target-1")
+    wait_until(lambda: read_block(handle, 1) == make_block("data", 1), "the restarted mirror")
+    cluster.kill("target-1")
+    start_targets(cluster, "target-2")
+    cluster.run("cluster", "confirm-metadata")
+    assert cluster.run_json("volume", "salvage", "data")["lost_ranges"] == []
+    assert read_block(handle, 0) == make_block("last", 0)
 
 
 def test_salvage_connects_five_replacements(start_cluster):

@@ -160,6 +160,12 @@ void ScriptedCluster::activate_epoch(const std::vector<Member>& members, pb::Gro
   for (const Member& member : members) {
     send_install(member.target_index);
     TWINBLOCK_CHECK(simulation.run_until([&] { return is_install_confirmed(member.target_index); }));
+    pb::SalvageSource& source =
+        *record.mutable_replicas(static_cast<int>(&member - members.data()))->mutable_salvage_source();
+    for (const pb::ReplicaWrites& writes : targets[member.target_index]->results.hidden_writes()) {
+      if (writes.replica().epoch() == record.epoch())
+        *source.mutable_hidden_writes()->mutable_ranges() = writes.ranges();
+    }
   }
   pb::TargetUpdate update;
   *update.add_volumes() = volume;

@@ -72,6 +72,7 @@ class EpochPlanner {
     if (record_.phase() == pb::GROUP_PHASE_SALVAGING) {
       record_.mutable_unmirrored_writes()->Add(group_.stored->unmirrored_writes.begin(),
                                                group_.stored->unmirrored_writes.end());
+      *record_.mutable_mirrored_writes() = group_.stored->mirrored_writes;
       *record_.mutable_fence_history() = get_fence_history(group_);
     }
     // An older target would take one drive of a target for another.

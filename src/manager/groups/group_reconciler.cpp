@@ -182,6 +182,16 @@ void add_unmirrored_writes(std::vector<pb::VersionedRange>& ranges, const pb::Un
   ranges.assign(1, pb::VersionedRange());
 }
 
+void add_hidden_writes(const pb::ReplicaWrites& writes, Group& group, const ReplicaAssignment& source) {
+  if (!group.pending || group.pending->epoch() != writes.replica().epoch() ||
+      !concerns_drive(writes.replica().drive_uuid(), source))
+    return;
+  for (pb::Replica& replica : *group.pending->mutable_replicas()) {
+    if (replica.drive_uuid() == source.drive->get_uuid())
+      *replica.mutable_salvage_source()->mutable_hidden_writes()->mutable_ranges() = writes.ranges();
+  }
+}
+
 std::string describe_record(const pb::GroupRecord& record) {
   std::string text = pb::GroupPhase_Name(record.phase());
   for (const pb::Replica& replica : record.replicas()) {
@@ -214,6 +224,16 @@ void GroupReconciler::handle_update_result(const Shard& shard, const pb::TargetU
     visit_assignments(shard, writes.group_id(), [&](Group& group, ReplicaAssignment& /*assignment*/) {
       if (!group.pending || group.pending->epoch() != writes.epoch()) return;
       add_unmirrored_writes(state_.edit_group(group).unmirrored_writes, writes);
+    });
+  }
+  for (const pb::ReplicaWrites& writes : result.hidden_writes()) {
+    visit_assignments(shard, writes.replica().group_id(),
+                      std::bind_front(add_hidden_writes, std::cref(writes)));
+  }
+  for (const pb::ReplicaWrites& writes : result.mirrored_writes()) {
+    visit_assignments(shard, writes.replica().group_id(), [&](Group& group, ReplicaAssignment& assignment) {
+      if (assignment.is_member())
+        add_mirrored_writes(state_.edit_group(group).mirrored_writes, writes.ranges());
     });
   }
   handle_handover_results(state_, outbox_, shard, result);
@@ -563,6 +583,7 @@ void GroupReconciler::delete_former_replicas(Group& group) {
   if (!group.stored->unmirrored_writes.empty()) {
     state_.edit_group(group).unmirrored_writes.clear();
   }
+  if (!group.stored->mirrored_writes.empty()) state_.edit_group(group).mirrored_writes = {};
   for (auto next = group.assignments.begin(); next != group.assignments.end();) {
     const ReplicaAssignment& assignment = *next++;
     if (assignment.replica != nullptr) continue;

@@ -86,6 +86,7 @@ void load_group(pb::StoredGroup& record, ClusterState& state) {
   metadata.has_unknown_branch = record.has_unknown_branch();
   group.unrepaired_volume_ids.insert(group.get_active().unrepaired_volume_ids().begin(),
                                      group.get_active().unrepaired_volume_ids().end());
+  metadata.mirrored_writes = record.mirrored_writes();
   metadata.unmirrored_writes.assign(record.unmirrored_writes().begin(), record.unmirrored_writes().end());
   metadata.volume_ids_with_lost_blocks.insert(record.volume_ids_with_lost_blocks().begin(),
                                               record.volume_ids_with_lost_blocks().end());
@@ -146,6 +147,7 @@ pb::StoredGroup make_stored_group(const Group& group) {
   record.set_required_proof(group.stored->required_proof);
   record.set_is_branch_due(group.stored->is_branch_due);
   record.set_has_unknown_branch(group.stored->has_unknown_branch);
+  *record.mutable_mirrored_writes() = group.stored->mirrored_writes;
   record.mutable_unmirrored_writes()->Add(group.stored->unmirrored_writes.begin(),
                                           group.stored->unmirrored_writes.end());
   record.mutable_volume_ids_with_lost_blocks()->Add(group.stored->volume_ids_with_lost_blocks.begin(),

@@ -10,6 +10,7 @@
 #include "manager/state/drive.h"
 #include "protocol/group_record.h"
 #include "protocol/status_states.h"
+#include "protocol/versioned_range.h"
 
 namespace twinblock::manager {
 
@@ -72,6 +73,7 @@ struct GroupMetadata {
   Drive* move_destination = nullptr;
   boost::container::flat_set<uint64_t> volume_ids_with_lost_blocks;
   std::vector<pb::VersionedRange> unmirrored_writes;
+  VersionedRangeList mirrored_writes;
   pb::FenceHistory fence_history;
   uint64_t fence_tracking_revision = 0;
 

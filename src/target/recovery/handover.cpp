@@ -2,6 +2,7 @@
 
 #include "base/simulation_hooks.h"
 #include "io/task_scope.h"
+#include "protocol/versioned_range.h"
 #include "target/recovery/run_cursor.h"
 
 namespace twinblock {
@@ -28,12 +29,8 @@ Task<bool> has_version(ReplicaContext& context, BlockRange range, Version versio
 Task<> run_worker(ReplicaContext& context, const pb::Handover& handover, int first_index, bool& is_complete) {
   for (int index = first_index; is_complete && index < handover.ranges_size(); index += kWorkerCount) {
     const pb::VersionedRange& entry = handover.ranges(index);
-    const BlockRange range{{.group_id = context.get_group_id(),
-                            .index = entry.segment_index(),
-                            .volume_id = VolumeId{entry.volume_id()}},
-                           entry.first_block(),
-                           entry.block_count()};
-    const Version version{entry.major_version(), entry.minor_version()};
+    const BlockRange range = get_block_range(context.get_group_id(), entry);
+    const Version version = get_version(entry);
     if (context.is_deleted(range.segment)) continue;
     if (co_await has_version(context, range, version)) continue;
     // Only the resulting version matters.

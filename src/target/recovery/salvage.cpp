@@ -8,9 +8,11 @@
 #include <ranges>
 
 #include "base/simulation_hooks.h"
+#include "client/io_context.h"
 #include "protocol/group_record.h"
 #include "protocol/lost_range_list.h"
 #include "protocol/salvage_record.h"
+#include "protocol/versioned_range.h"
 #include "target/recovery/page_sources.h"
 #include "target/recovery/pending_writes.h"
 #include "target/recovery/run_cursor.h"
@@ -52,10 +54,15 @@ bool is_salvaged(const pb::GroupRecord& group, RunSpan runs, int index) {
 
 // A resent write may have replaced a suspect block that had a higher version, after a rejoin that followed
 // one of the epochs from `first_epoch` to `last_epoch`.
-bool may_hide_version(const pb::GroupRecord& group, RunSpan runs, int index, uint32_t first_epoch,
-                      uint32_t last_epoch) {
+bool may_hide_version(const pb::GroupRecord& group, const SegmentId& segment, RunSpan runs, int index,
+                      uint32_t first_epoch, uint32_t last_epoch) {
+  const pb::SalvageSource& source = group.replicas(index).salvage_source();
+  const auto is_hidden = [&](const pb::VersionedRange& entry) {
+    return is_overlapping(get_block_range(segment.group_id, entry), get_run_range(segment, runs[index]));
+  };
   return !is_salvaged(group, runs, index) && runs[index].applied_epoch > first_epoch &&
-         may_be_superseded(runs[index], last_epoch + 1);
+         may_be_superseded(runs[index], last_epoch + 1) &&
+         (!source.has_hidden_writes() || std::ranges::any_of(source.hidden_writes().ranges(), is_hidden));
 }
 
 // A damaged map page hides all writes that the replica has received. A rejoin hides only those before it, and
@@ -66,7 +73,8 @@ bool shows_writes_since(const BlockRun& run, uint32_t join_epoch) {
 
 // Returns the last epoch up to which one replica has received every write from `first_epoch` on, or 0. Only a
 // replica that was complete covers the epoch 0.
-uint32_t find_last_covered_epoch(const pb::GroupRecord& group, RunSpan runs, uint32_t first_epoch) {
+uint32_t find_last_covered_epoch(const pb::GroupRecord& group, const SegmentId& segment, RunSpan runs,
+                                 uint32_t first_epoch) {
   uint32_t last_epoch = 0;
   for (int index = 0; index < group.replicas_size(); ++index) {
     const pb::SalvageSource& source = group.replicas(index).salvage_source();
@@ -75,11 +83,11 @@ uint32_t find_last_covered_epoch(const pb::GroupRecord& group, RunSpan runs, uin
       return group.epoch();
     if (runs[index].has_flag(kRunSuspect)) continue;
     const uint32_t complete_epoch = source.complete_through_epoch();
-    if (!may_hide_version(group, runs, index, complete_epoch, complete_epoch))
+    if (!may_hide_version(group, segment, runs, index, complete_epoch, complete_epoch))
       last_epoch = std::max(last_epoch, complete_epoch);
     for (const pb::EpochInterval& interval : source.received_intervals()) {
       if (interval.first_epoch() <= first_epoch &&
-          !may_hide_version(group, runs, index, interval.last_epoch(), get_final_epoch(interval)))
+          !may_hide_version(group, segment, runs, index, interval.last_epoch(), get_final_epoch(interval)))
         last_epoch = std::max(last_epoch, get_final_epoch(interval));
     }
   }
@@ -87,28 +95,38 @@ uint32_t find_last_covered_epoch(const pb::GroupRecord& group, RunSpan runs, uin
 }
 
 // Whether the replicas together received every acknowledged write.
-bool has_complete_history(const pb::GroupRecord& group, RunSpan runs) {
+bool has_complete_history(const pb::GroupRecord& group, const SegmentId& segment, RunSpan runs) {
   for (uint32_t epoch = 0; epoch < group.epoch(); ++epoch) {
-    epoch = find_last_covered_epoch(group, runs, epoch);
+    epoch = find_last_covered_epoch(group, segment, runs, epoch);
     if (epoch == 0) return false;
   }
   return true;
 }
 
+bool is_mirrored(const pb::GroupRecord& group, const SegmentId& segment, const BlockRun& run) {
+  return std::ranges::any_of(group.mirrored_writes(), [&](const pb::VersionedRange& entry) {
+    const BlockRange range = get_block_range(segment.group_id, entry);
+    return get_version(entry) == run.version && range.segment == segment &&
+           range.first_block <= run.first_block && run.get_end_block() <= range.get_end_block();
+  });
+}
+
 // An unsettled version on a former replica may have been acknowledged, but the group may as well have dropped
 // it and fenced its writer. The same holds for one from before a rejoin, because the replica may have crashed
 // before it marked the block as suspect.
-bool is_possibly_dropped(const pb::GroupRecord& group, RunSpan runs, int index) {
+bool is_possibly_dropped(const pb::GroupRecord& group, const SegmentId& segment, RunSpan runs, int index) {
   const pb::SalvageSource& source = group.replicas(index).salvage_source();
   const uint32_t since_epoch = source.continuous_since_epoch();
   return runs[index].has_flag(kRunUnsettled) && !is_salvaged(group, runs, index) &&
          (since_epoch == 0 || runs[index].applied_epoch < since_epoch) &&
-         source.complete_through_epoch() + 1 < group.epoch();
+         source.complete_through_epoch() + 1 < group.epoch() &&
+         (source.complete_through_epoch() < runs[index].applied_epoch ||
+          !is_mirrored(group, segment, runs[index]));
 }
 
 // A replica that was in_sync until the salvage shows that no higher version was acknowledged or read.
-bool has_complete_source(const pb::GroupRecord& group, RunSpan runs) {
-  return find_last_covered_epoch(group, runs, 0) + 1 >= group.epoch();
+bool has_complete_source(const pb::GroupRecord& group, const SegmentId& segment, RunSpan runs) {
+  return find_last_covered_epoch(group, segment, runs, 0) + 1 >= group.epoch();
 }
 
 using UnmirroredRanges = std::vector<const pb::VersionedRange*>;
@@ -141,12 +159,12 @@ Version find_unmirrored_version(const UnmirroredRanges& ranges, uint32_t block, 
 }
 
 // Returns the replica that provably has the current version, if there is one.
-std::optional<int> find_current_replica(const ReplicaContext& context, RunSpan runs,
+std::optional<int> find_current_replica(const ReplicaContext& context, const SegmentId& segment, RunSpan runs,
                                         Version unmirrored_version) {
   const pb::GroupRecord& group = context.group;
   std::optional<int> best_index;
   for (int index = 0; index < group.replicas_size(); ++index) {
-    if (is_possibly_dropped(group, runs, index)) continue;
+    if (is_possibly_dropped(group, segment, runs, index)) continue;
     if (!best_index || is_newer(runs[index], runs[*best_index])) best_index = index;
   }
   if (!best_index) return std::nullopt;
@@ -158,7 +176,7 @@ std::optional<int> find_current_replica(const ReplicaContext& context, RunSpan r
   }
   if (has_continuous_copy(group, runs)) return best_index;
   if (std::ranges::any_of(runs, [&](const BlockRun& run) { return is_newer(run, best); }) &&
-      !(group.is_automatic_salvage() && has_complete_source(group, runs))) {
+      !(group.is_automatic_salvage() && has_complete_source(group, segment, runs))) {
     mark_coverage("salvage_unconfirmed_write");
     return std::nullopt;
   }
@@ -167,7 +185,7 @@ std::optional<int> find_current_replica(const ReplicaContext& context, RunSpan r
     mark_coverage("salvage_unmirrored_write");
     return std::nullopt;
   }
-  return has_complete_history(group, runs) ? best_index : std::nullopt;
+  return has_complete_history(group, segment, runs) ? best_index : std::nullopt;
 }
 
 // R10: a block that is still suspect has not changed since its page was written.
@@ -182,14 +200,14 @@ std::optional<int> find_page_copy(const BlockRun& own_run, RunSpan runs,
 }
 
 // R11: returns a replica whose highest, unsettled version was acknowledged or may still take effect.
-std::optional<int> find_unfenced_write(const pb::GroupRecord& group, VolumeId volume_id, RunSpan runs,
+std::optional<int> find_unfenced_write(const pb::GroupRecord& group, const SegmentId& segment, RunSpan runs,
                                        Version unmirrored_version) {
   const auto run = std::ranges::find_if(runs, [&](const BlockRun& candidate) {
     return candidate.version >= unmirrored_version && std::ranges::all_of(runs, [&](const BlockRun& other) {
-             return may_take_effect(group, volume_id, candidate, other);
+             return may_take_effect(group, segment.volume_id, candidate, other);
            });
   });
-  if (run == runs.end() || !has_complete_history(group, runs)) return std::nullopt;
+  if (run == runs.end() || !has_complete_history(group, segment, runs)) return std::nullopt;
   mark_coverage("salvage_unfenced_write");
   return static_cast<int>(run - runs.begin());
 }
@@ -225,10 +243,9 @@ SalvagePlan plan_window(const ReplicaContext& context, const BlockRange& window,
     // R10: it has all other blocks.
     const bool restores_only_suspect_blocks = context.get_own_replica().has_damaged_map();
     if (restores_only_suspect_blocks && !runs[context.replica_index].has_flag(kRunSuspect)) continue;
-    std::optional<int> index = find_current_replica(context, runs, unmirrored_version);
+    std::optional<int> index = find_current_replica(context, window.segment, runs, unmirrored_version);
     if (!index) index = find_page_copy(runs[context.replica_index], runs, page_sources);
-    if (!index)
-      index = find_unfenced_write(context.group, window.segment.volume_id, runs, unmirrored_version);
+    if (!index) index = find_unfenced_write(context.group, window.segment, runs, unmirrored_version);
     if (index) {
       const BlockRun& current = runs[*index];
       if (!is_newer(current, runs[context.replica_index])) continue;
@@ -384,13 +401,7 @@ Task<pb::UnmirroredWrites> list_unmirrored_writes(BlockStore& store, GroupId gro
       if (!(co_await store.read(range, ReadMode::kUnsettled, unsettled)).is_ok()) co_return writes;
       for (const BlockRun& run : unsettled.runs) {
         if (writes.ranges_size() == kMaxUnmirroredWriteCount) co_return writes;
-        pb::VersionedRange& entry = *writes.add_ranges();
-        entry.set_volume_id(to_integer(range.segment.volume_id));
-        entry.set_segment_index(range.segment.index);
-        entry.set_first_block(run.first_block);
-        entry.set_block_count(run.block_count);
-        entry.set_major_version(run.version.major);
-        entry.set_minor_version(run.version.minor);
+        *writes.add_ranges() = make_versioned_range(get_run_range(range.segment, run), run.version);
       }
       remove_prefix(range, unsettled.covered_block_count);
     }

@@ -48,5 +48,22 @@ TEST_F(ReturnedSuccessorTest, DamagedMapPageProvesNothing) {
   EXPECT_EQ(targets[0]->heartbeat.copies(0).unprovable_epoch(), record.epoch());
 }
 
+TEST_F(RecoveryTest, SalvageKeepsAResendThatARejoiningReplicaHasNotSettled) {
+  const Version old_version = take_version();
+  const Version resent_version = take_version();
+  write({0, 1}, make_write(0, old_version, 'a'));
+  write({0}, make_write(1, resent_version, 'r'), false);
+  write({0, 1}, make_write(2, take_version(), 'n'), false);
+  activate_epoch({{1}, {0, 2}});
+  write({0, 1}, make_write(0, resent_version, 'r', 3), false);
+  crash_target(1);
+  crash_target(0);
+  start_target(0);
+  activate_epoch({{.target_index = 0, .complete_through_epoch = 1, .continuous_since_epoch = 2}},
+                 pb::GROUP_PHASE_SALVAGING);
+  ASSERT_TRUE(wait_for_copy(0));
+  EXPECT_THAT(read_blocks(0, {0, 1, 2}), ElementsAre("r", "r", "lost"));
+}
+
 }  // namespace
 }  // namespace twinblock::test

@@ -1,6 +1,4 @@
 // R11: recovery keeps an unsettled version of a returning replica only if no fence has followed it.
-#include <gtest/gtest-spi.h>
-
 #include "unit/target/recovery/recovery_fixture.h"
 
 namespace twinblock::test {
@@ -63,20 +61,30 @@ TEST_F(UnfencedWriteTest, MergeTakesItFromAFormerReplicaOnlyBeforeAFence) {
   for (const int index : {1, 2}) EXPECT_THAT(read_blocks(index, {0, 1}), ElementsAre("x", "p"));
 }
 
-using KnownIssue = RecoveryTest;
-
-// Nothing shows that the resend has not replaced a suspect block with a higher version.
-TEST_F(KnownIssue, SalvageKeepsAResendThatARejoiningReplicaHasNotSettled) {
-  write({0, 1}, make_write(0, take_version(), 'a'));
-  activate_epoch({{1}, {0, 2}});
-  write({0, 1}, make_write(0, take_version(), 'r'), false);
+TEST_F(RecoveryTest, SalvageAfterAFenceKeepsOnlyTheWritesThatTheMirrorHad) {
+  record.set_copy_count(2);
+  activate_epoch({{0}, {1}});
+  const RawRequest settled_write = make_write(0, take_version(), 's', 2);
+  write({0}, settled_write, false);
+  write({1}, settled_write);
+  write({0, 1}, make_write(2, take_version(), 'u'), false);
+  write({0}, make_write(3, take_version(), 'h'), false);
+  activate_epoch({{1}});
+  pb::TargetUpdate update;
+  pb::RepairRequest& repair = *update.add_repairs();
+  repair.set_group_id(record.group_id());
+  repair.set_epoch(record.epoch());
+  repair.set_volume_id(to_integer(kVolumeId));
+  send_update(1, update);
+  const pb::TargetUpdateResult& results = targets[1]->results;
+  ASSERT_TRUE(simulation.run_until([&] { return !results.repairs().empty(); }));
+  ASSERT_EQ(results.mirrored_writes_size(), 1);
+  *record.mutable_mirrored_writes() = results.mirrored_writes(0).ranges();
   crash_target(1);
-  record.mutable_fence_history()->set_first_unfenced_epoch(1);
-  activate_epoch({{.target_index = 0, .complete_through_epoch = 1, .continuous_since_epoch = 2}},
+  activate_epoch({{.target_index = 0, .complete_through_epoch = 2, .continuous_since_epoch = 3}},
                  pb::GROUP_PHASE_SALVAGING);
   ASSERT_TRUE(wait_for_copy(0));
-  const std::string state = read_block(0, 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(state, "r"), "lost");
+  EXPECT_THAT(read_blocks(0, {0, 1, 2, 3}), ElementsAre("s", "s", "u", "lost"));
 }
 
 }  // namespace
