@@ -183,6 +183,29 @@ void BlockReader::overlay_torn_blocks(BlockRange range, ReadMode mode, RunBuffer
   runs.resize(kMaxRunCount);
 }
 
+Task<std::vector<RunBuffer>> BlockReader::read_replaced_contents(BlockRange block) {
+  constexpr size_t kMaxContentCount = 2;
+  std::vector<RunBuffer> contents;
+  const AddressPins::Pin pin(state_.pins);
+  const Segment* segment = state_.map.find_segment(block.segment);
+  if (segment == nullptr) co_return contents;
+  std::vector<HashedEntry> extents = state_.map.get_replaced_extents().list_extents(block);
+  const auto leaf = std::ranges::partition_point(
+      segment->leaves, [&](const Leaf& candidate) { return candidate.end_block <= block.first_block; });
+  if (extents.size() < kMaxContentCount && leaf != segment->leaves.end() && !leaf->is_inline() &&
+      leaf->first_block <= block.first_block) {
+    const MapPage page = co_await state_.pages.reread_page(*leaf);
+    const auto extent = std::ranges::find(page.extents, block.first_block, &HashedEntry::get_first_block);
+    if (extent != page.extents.end() && extent->has_data()) extents.push_back(*extent);
+  }
+  for (const HashedEntry& extent : std::views::take(extents, kMaxContentCount)) {
+    if (extent.hash == 0) continue;
+    Buffer data = co_await state_.drive.reread_block(extent);
+    if (!data.empty()) contents.push_back({.runs = {extent.to_run()}, .data = std::move(data)});
+  }
+  co_return contents;
+}
+
 Task<std::optional<HashedEntry>> BlockReader::find_extent(const Segment& segment, uint32_t block) {
   std::optional<HashedEntry> extent;
   const auto save_extent = [&](const HashedEntry& stored) {

@@ -17,6 +17,7 @@ class BlockReader {
   // What the map holds for one block. Precondition: the caller holds a pin, and an operation on the block.
   Task<std::optional<HashedEntry>> find_extent(const Segment& segment, uint32_t block);
   Task<Buffer> read_torn_data(TornBlock block);
+  Task<std::vector<RunBuffer>> read_replaced_contents(BlockRange block);
   void reset_reread_delays(GroupId group_id);
 
  private:

@@ -273,6 +273,10 @@ class LogStructuredStore final : public BlockStore {
     co_return Status();
   }
 
+  Task<std::vector<RunBuffer>> read_replaced_contents(BlockRange block) override {
+    return reader_.read_replaced_contents(block);
+  }
+
   Task<Status> mark_unsettled_suspect(GroupId group_id) override {
     Operation operation = start_barrier();
     co_await operation.wait_for_turn();

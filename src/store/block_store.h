@@ -166,6 +166,9 @@ class BlockStore {
     return roll_back_commits(commit_sequence, UINT64_MAX);
   }
 
+  // R8: the last two contents that unsettled writes have replaced in one block, as far as the drive still has
+  // them intact. Records no damage.
+  virtual Task<std::vector<RunBuffer>> read_replaced_contents(BlockRange block) = 0;
   // E5: durably turns the unsettled blocks of the group into suspect ones.
   virtual Task<Status> mark_unsettled_suspect(GroupId group_id) = 0;
 

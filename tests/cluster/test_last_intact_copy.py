@@ -5,10 +5,15 @@ import pytest
 from drive_support import find_offset, flip_bit, read_block
 from frontend_support import connect_nbd
 from half_write_support import write_to_one_mirror
-from harness.known_issue import expect_defect, known_issue
 from harness.machine import wait_until
 from maintenance_support import list_replicas, start_targets, start_with_one_group
-from recovery_support import make_block, open_volume, start_with_spare_target
+from recovery_support import (
+    erase_metadata,
+    make_block,
+    open_volume,
+    recover_with_all_targets,
+    start_with_spare_target,
+)
 
 OLD_BLOCK, NEW_BLOCK = make_block("old", 0), make_block("new", 0)
 
@@ -91,17 +96,39 @@ def test_damaged_half_write_that_was_read_is_undone_only_by_an_operator(start_cl
     wait_until(lambda: read_block(reader, 0) == OLD_BLOCK, "the block of the mirror")
 
 
+def test_damaged_half_write_leaves_the_block_of_the_mirror_after_a_metadata_recovery(start_cluster):
+    cluster = start_with_half_write(start_cluster, "target-1", "target-2")
+    reader = connect_nbd(cluster.serve("data", mode="read-only").get_uri())
+    assert read_block(reader, 1) == make_block("token", 1)
+    flip_block_bit(cluster, "target-1", NEW_BLOCK)
+    cluster.kill("manager-1")
+    erase_metadata(cluster)
+    cluster.start()
+    recover_with_all_targets(cluster)
+
+    def accept_and_read():
+        cluster.run("cluster", "confirm-drives", accept_torn_blocks=True, check=False)
+        return read_block(connect_nbd(cluster.serve("data", mode="read-only").get_uri()), 0)
+
+    cluster.wait_until_healthy()
+    wait_until(lambda: accept_and_read() == OLD_BLOCK, "the block of the mirror")
+
+
 def test_half_write_over_the_last_intact_copy_leaves_a_readable_block(start_cluster):
     cluster = start_with_half_write(start_cluster, "target-2", "target-1")
     flip_block_bit(cluster, "target-1", OLD_BLOCK)
     assert read_after_rejoin(cluster) in (OLD_BLOCK, NEW_BLOCK)
 
 
-@known_issue("a fenced write has replaced the last intact copy of a block")
-def test_fenced_write_over_the_last_intact_copy_leaves_the_old_block(start_cluster):
+@pytest.mark.parametrize("is_in_map_page", [False, True], ids=["log", "map_page"])
+def test_fenced_write_over_the_last_intact_copy_leaves_the_old_block(start_cluster, is_in_map_page):
     cluster = start_cluster(targets=2)
     with open_volume(cluster, cluster.create_volume("data")) as handle:
         handle.pwrite(OLD_BLOCK, 0)
+    if is_in_map_page:
+        cluster.run("cluster", "stop")
+        cluster.start()
+        cluster.wait_until_healthy()
     server = write_to_one_mirror(cluster, "target-2", "target-1", NEW_BLOCK)
     cluster.kill("target-2")
     assert server.terminate() == 0
@@ -109,10 +136,7 @@ def test_fenced_write_over_the_last_intact_copy_leaves_the_old_block(start_clust
     with open_volume(cluster, "data") as handle:
         assert read_block(handle, 0) == OLD_BLOCK
     flip_block_bit(cluster, "target-1", OLD_BLOCK)
-    block = read_after_rejoin(cluster)
-    assert block != NEW_BLOCK
-    with expect_defect():
-        assert block == OLD_BLOCK
+    assert read_after_rejoin(cluster) == OLD_BLOCK
 
 
 def get_group(cluster):

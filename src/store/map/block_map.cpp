@@ -48,6 +48,7 @@ void BlockMap::apply_write(Segment& segment, HashedEntry extent, TimePoint time,
   unsettled_count_ -= segment.unsettled.get_size();
   if ((extent.flags & kRunUnsettled) != 0) {
     segment.unsettled.assign({extent.to_run(), time});
+    replaced_extents_.note_write(segment, extent);
   } else {
     segment.unsettled.erase(extent.get_first_block(), extent.get_end_block());
   }

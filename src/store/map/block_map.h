@@ -10,6 +10,7 @@
 
 #include "store/map/damage_marks.h"
 #include "store/map/lost_page_list.h"
+#include "store/map/replaced_extents.h"
 #include "store/map/segment.h"
 #include "store/map/torn_block_list.h"
 
@@ -45,6 +46,7 @@ class BlockMap {
   const TornBlockList& get_torn_blocks() const { return torn_blocks_; }
   TornBlockList& get_torn_blocks() { return torn_blocks_; }
   DamageMarks& get_damage_marks() { return damage_marks_; }
+  const ReplacedExtents& get_replaced_extents() const { return replaced_extents_; }
   LostPageList& get_lost_pages() { return lost_pages_; }
   // See BlockStore::list_loss_hints(). A checkpoint saves them as a record with kLossHintsKey.
   static constexpr std::string_view kLossHintsKey = "loss-hints/1";
@@ -105,6 +107,7 @@ class BlockMap {
   TornBlockList torn_blocks_;
   DamageMarks damage_marks_;
   LostPageList lost_pages_;
+  ReplacedExtents replaced_extents_;
   std::set<SegmentId> loss_hints_;
   ChangeCounters active_changes_;
   bool is_snapshot_inexact_ = false;

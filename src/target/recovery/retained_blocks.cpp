@@ -13,6 +13,7 @@ constexpr size_t kLoadBatchSize = 256;
 // The group's IO waits for the load.
 constexpr Duration kLoadTimeout = 1s;
 constexpr size_t kMaxRetainedDiscardCount = 256;
+constexpr size_t kMaxReplacedContentCount = 1024;
 
 }  // namespace
 
@@ -49,6 +50,12 @@ Task<> RetainedBlocks::load_block(BlockStore& store, BlockRange block) {
   RunBuffer content;
   const Status status = co_await store.read(block, ReadMode::kData, content);
   if (status.is_ok() && !content.data.empty()) blocks_[block] = std::move(content);
+  if (std::max(blocks_.size(), replaced_contents_.size()) >= kMaxReplacedContentCount) co_return;
+  std::vector<RunBuffer> replaced_contents = co_await store.read_replaced_contents(block);
+  for (RunBuffer& replaced : replaced_contents) {
+    const Version version = replaced.runs.front().version;
+    replaced_contents_[{block, version}] = std::move(replaced);
+  }
 }
 
 Task<> RetainedBlocks::load_previous_content(BlockStore& store, BlockRange block, Version torn_version) {
@@ -79,7 +86,11 @@ std::optional<RetainedBlock> RetainedBlocks::find_block(const BlockRange& block)
 }
 
 ByteSpan RetainedBlocks::find_intact_copy(const SegmentId& segment, const BlockRun& damaged) const {
-  const auto entry = blocks_.find({segment, damaged.first_block, 1});
+  const BlockRange block{segment, damaged.first_block, 1};
+  const auto replaced = replaced_contents_.find({block, damaged.version});
+  if (replaced != replaced_contents_.end() && is_intact_copy(replaced->second.runs.front(), damaged))
+    return replaced->second.data;
+  const auto entry = blocks_.find(block);
   if (entry == blocks_.end() || !is_intact_copy(entry->second.runs.front(), damaged)) return {};
   return entry->second.data;
 }

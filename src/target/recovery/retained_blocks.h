@@ -1,5 +1,5 @@
-// R8: the data of the unsettled blocks that a rejoin makes suspect (E5), in memory until the copy is
-// complete. The source may turn out to hold damaged data.
+// R8: the current and previous data of the unsettled blocks that a rejoin makes suspect (E5), in memory until
+// the copy is complete. The source may turn out to hold damaged data.
 #pragma once
 
 #include <map>
@@ -20,7 +20,9 @@ class RetainedBlocks {
   // get_block_count() over the drive's replicas.
   Task<> load_unsettled_blocks(Environment& environment, BlockStore& store, GroupId group_id,
                                size_t drive_block_count);
-  size_t get_block_count() const { return blocks_.size() + previous_contents_.size(); }
+  size_t get_block_count() const {
+    return blocks_.size() + replaced_contents_.size() + previous_contents_.size();
+  }
   // Empty if there is none. Valid until the next change.
   ByteSpan find_intact_copy(const SegmentId& segment, const BlockRun& damaged) const;
   std::optional<RetainedBlock> find_block(const BlockRange& block) const;
@@ -38,6 +40,7 @@ class RetainedBlocks {
   Task<> load_previous_content(BlockStore& store, BlockRange block, Version torn_version);
 
   std::map<BlockRange, RunBuffer> blocks_;
+  std::map<std::pair<BlockRange, Version>, RunBuffer> replaced_contents_;
   std::map<std::pair<BlockRange, Version>, RunBuffer> previous_contents_;  // By torn version.
   std::vector<std::pair<SegmentId, BlockRun>> discards_;
   std::set<VolumeId> fenced_volume_ids_;
