@@ -336,18 +336,9 @@ void Node::report_unreachable_targets() {
 }
 
 void Node::report_observed_commits(const pb::TopologyDelta& delta) {
-  std::map<std::pair<GroupId, uint64_t>, uint64_t> sequences;  // By group and incarnation.
-  groups_.visit_groups([&](MirrorGroup& group) {
-    for (int index = 0; index < group.get_membership().get_replica_count(); ++index) {
-      const MirrorGroup::Replica& replica = group.get_replica(index);
-      uint64_t& highest_sequence = sequences[{group.get_id(), replica.history.incarnation}];
-      for (const auto& [volume_id, sequence] : replica.commit_sequences)
-        highest_sequence = std::max(highest_sequence, sequence);
-    }
-  });
   pb::ControlMessage message;
   for (pb::ObservedCommit commit : delta.commit_queries()) {
-    commit.set_commit_sequence(sequences[{GroupId{commit.group_id()}, commit.incarnation()}]);
+    commit.set_commit_sequence(groups_.get_observed_commit(GroupId{commit.group_id()}, commit.incarnation()));
     *message.mutable_node_report()->add_observed_commits() = std::move(commit);
   }
   send_to_manager(message);

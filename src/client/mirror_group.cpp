@@ -42,6 +42,8 @@ void MirrorGroup::update(const pb::GroupRecord& record) {
   last_salvage_epoch_ = Epoch{record.last_salvage_epoch()};
   last_unlisted_merge_epoch_ = Epoch{record.last_unlisted_merge_epoch()};
   recent_merge_sources_.assign(record.recent_merge_sources().begin(), record.recent_merge_sources().end());
+  retained_merge_sources_.assign(record.retained_merge_sources().begin(),
+                                 record.retained_merge_sources().end());
   for (EpochListener& listener : epoch_listeners_) listener.on_epoch_start();
 }
 
@@ -83,12 +85,37 @@ void MirrorGroup::abort_all_steps(const Status& status) {
 std::shared_ptr<MirrorGroup> GroupDirectory::acquire_group(GroupId id) {
   std::weak_ptr<MirrorGroup>& entry = groups_[id];
   if (auto existing = entry.lock()) return existing;
-  std::shared_ptr<MirrorGroup> created(new MirrorGroup(connections_, id), [this](const MirrorGroup* group) {
+  std::shared_ptr<MirrorGroup> created(new MirrorGroup(connections_, id), [this](MirrorGroup* group) {
+    if (ObservedCommits commits = list_observed_commits(*group); !commits.empty())
+      released_commits_[group->get_id()] = std::move(commits);
     groups_.erase(group->get_id());
     delete group;
   });
   entry = created;
   return created;
+}
+
+GroupDirectory::ObservedCommits GroupDirectory::list_observed_commits(MirrorGroup& group) {
+  ObservedCommits commits;
+  for (int index = 0; index < group.get_membership().get_replica_count(); ++index) {
+    const MirrorGroup::Replica& replica = group.get_replica(index);
+    for (const auto& [volume_id, sequence] : replica.commit_sequences) {
+      uint64_t& highest_sequence = commits[replica.history.incarnation];
+      highest_sequence = std::max(highest_sequence, sequence);
+    }
+  }
+  return commits;
+}
+
+uint64_t GroupDirectory::get_observed_commit(GroupId id, uint64_t incarnation) const {
+  const auto released = released_commits_.find(id);
+  const uint64_t sequence = released != released_commits_.end() && released->second.contains(incarnation)
+                                ? released->second.at(incarnation)
+                                : 0;
+  const auto entry = groups_.find(id);
+  return entry == groups_.end()
+             ? sequence
+             : std::max(sequence, list_observed_commits(*entry->second.lock())[incarnation]);
 }
 
 void GroupDirectory::update_group(const pb::GroupRecord& record) {

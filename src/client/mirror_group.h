@@ -91,6 +91,7 @@ class MirrorGroup {
   Replica& get_replica(int index) { return replicas_[index]; }
   Epoch get_last_salvage_epoch() const { return last_salvage_epoch_; }
   const std::vector<pb::MergeSource>& get_recent_merge_sources() const { return recent_merge_sources_; }
+  const std::vector<pb::MergeSource>& get_retained_merge_sources() const { return retained_merge_sources_; }
   Epoch get_last_unlisted_merge_epoch() const { return last_unlisted_merge_epoch_; }
   // See GroupRecord.unrepaired_volume_ids.
   bool is_volume_unrepaired(VolumeId volume_id) const {
@@ -127,6 +128,7 @@ class MirrorGroup {
   Epoch last_salvage_epoch_{};
   Epoch last_unlisted_merge_epoch_{};
   std::vector<pb::MergeSource> recent_merge_sources_;
+  std::vector<pb::MergeSource> retained_merge_sources_;
   std::vector<uint64_t> unrepaired_volume_ids_;
 };
 
@@ -139,13 +141,20 @@ class GroupDirectory {
   // Ignores a group that is not in use.
   void update_group(const pb::GroupRecord& record);
   std::vector<const MirrorGroup*> list_groups() const;
+  // E6. The highest commit sequence in the replies of a replica, also if a fence has released its group.
+  uint64_t get_observed_commit(GroupId id, uint64_t incarnation) const;
   void visit_groups(const auto& visit) {
     for (const auto& [id, group] : groups_) visit(*group.lock());
   }
 
  private:
+  using ObservedCommits = std::map<uint64_t, uint64_t>;  // By incarnation.
+
+  static ObservedCommits list_observed_commits(MirrorGroup& group);
+
   ConnectionPool& connections_;
   std::map<GroupId, std::weak_ptr<MirrorGroup>> groups_;
+  std::map<GroupId, ObservedCommits> released_commits_;
 };
 
 // Binds the fan-outs of an IO to one epoch (C3). Replica indexes are meaningful only within it.

@@ -5,6 +5,7 @@ import shutil
 import pytest
 
 from frontend_support import connect_nbd
+from harness.machine import wait_until
 from maintenance_support import start_with_one_group, wait_for_problem
 from metadata_support import (
     erase_target_counters,
@@ -16,7 +17,7 @@ from metadata_support import (
     start_processes,
     wait_for_running_targets,
 )
-from recovery_support import make_block
+from recovery_support import erase_metadata, make_block
 
 OLD_BLOCK, NEW_BLOCK = make_block("data", 0), make_block("new", 0)
 
@@ -67,3 +68,28 @@ def test_targets_that_were_restored_with_the_metadata_wait_if_a_node_knows_a_lat
     start_processes(cluster, "manager-1", *old_ids)
     problem = wait_for_problem(cluster, wait_cause="unproven_replica", targets=[])
     assert "a node has seen a later epoch" in problem["description"]
+
+
+@pytest.mark.parametrize("is_recovered", [False, True])
+def test_restored_mirrors_wait_if_the_metadata_lacks_the_attachment_of_the_witness(
+    start_cluster, is_recovered
+):
+    cluster, target_ids = start_with_one_group(start_cluster, targets=2)
+    # The drives must not be newer than the metadata.
+    cluster.kill("manager-1")
+    shutil.copytree(cluster.directory / "manager-1", cluster.work_directory / "backup")
+    for target_id in target_ids:
+        save_drive_image(cluster, target_id)
+    cluster.start()
+    connect_nbd(cluster.serve("data").get_uri()).pwrite(NEW_BLOCK, 0)
+    kill_simultaneously(cluster, *cluster.list_process_ids())
+    (erase_metadata if is_recovered else restore_manager)(cluster)
+    for target_id in target_ids:
+        restore_drive_image(cluster, target_id)
+    start_processes(cluster, "manager-1")
+    wait_until(lambda: cluster.get_status()["node_count"], "the node")
+    cluster.start()
+    wait_for_running_targets(cluster, 2)
+    if is_recovered:
+        cluster.run("cluster", "recover-metadata")
+    wait_for_problem(cluster, wait_cause="unproven_replica", targets=[])

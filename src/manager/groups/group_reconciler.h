@@ -21,6 +21,9 @@ class GroupReconciler {
 
   void handle_update_result(const Shard& shard, const pb::TargetUpdateResult& result);
   void handle_heartbeat(const Shard& shard, const pb::ShardHeartbeat& heartbeat);
+  void handle_node_registration(const Node& node, const pb::RegisterNode& registration) {
+    node_witnesses_.handle_registration(node, registration);
+  }
   void handle_node_report(const Node& node, const pb::NodeReport& report) {
     node_witnesses_.handle_report(node, report);
   }

@@ -4,16 +4,40 @@
 
 #include "base/simulation_hooks.h"
 #include "manager/health/drive_witnesses.h"
+#include "manager/volumes/attachment_registry.h"
 
 namespace twinblock::manager {
+
+void NodeWitnesses::handle_registration(const Node& node, const pb::RegisterNode& registration) {
+  for (const pb::HeldAttachment& held : registration.attachments()) {
+    const Volume* volume = state_.find_volume(held.volume_id());
+    if (volume == nullptr || node.attachments.contains(AttachmentId{held.attachment_id()}) ||
+        !is_node_allowed(*volume, node))
+      continue;
+    std::set<SessionId>& ids = unlisted_holders_[volume->get_id()];
+    std::erase_if(ids, [this](SessionId id) { return !state_.nodes.contains(id); });
+    ids.insert(node.id);
+  }
+}
+
+std::vector<Node*> NodeWitnesses::list_holders(const Volume& volume) const {
+  std::vector<Node*> nodes;
+  for (const Attachment* attachment : volume.attachments) {
+    if (attachment->node != nullptr) nodes.push_back(attachment->node);
+  }
+  const auto holders = unlisted_holders_.find(volume.get_id());
+  if (holders == unlisted_holders_.end()) return nodes;
+  for (const SessionId id : holders->second) {
+    if (const auto node = state_.nodes.find(id); node != state_.nodes.end()) nodes.push_back(&node->second);
+  }
+  return nodes;
+}
 
 void NodeWitnesses::start_query(const Group& group, Query& query) {
   query.deadline = state_.get_time() + kNodeSilenceThreshold;
   for (const auto& [id, volume] : group.volumes) {
-    for (const Attachment* attachment : volume->attachments) {
-      Node* node = attachment->node;
-      if (node == nullptr || node->is_silent || !node->answers_commit_queries ||
-          !query.awaited_nodes.insert(node->id).second)
+    for (Node* node : list_holders(*volume)) {
+      if (node->is_silent || !node->answers_commit_queries || !query.awaited_nodes.insert(node->id).second)
         continue;
       for (const pb::Replica& replica : group.get_active().replicas()) {
         pb::ObservedCommit& commit = *node->requests.add_commit_queries();

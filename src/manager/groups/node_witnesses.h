@@ -13,6 +13,7 @@ class NodeWitnesses {
 
   // Returns whether `next` may be proposed now. Otherwise it asks the nodes, and wakes the group later.
   bool poll_nodes(const Group& group, const pb::GroupRecord& next);
+  void handle_registration(const Node& node, const pb::RegisterNode& registration);
   void handle_report(const Node& node, const pb::NodeReport& report);
 
  private:
@@ -22,11 +23,14 @@ class NodeWitnesses {
     std::set<SessionId> awaited_nodes;
   };
 
+  std::vector<Node*> list_holders(const Volume& volume) const;
   void start_query(const Group& group, Query& query);
 
   ClusterState& state_;
   Outbox& outbox_;
   std::map<GroupId, Query> queries_;
+  // The nodes that have registered an attachment which restored or recovered metadata lacks.
+  std::map<VolumeId, std::set<SessionId>> unlisted_holders_;
 };
 
 }  // namespace twinblock::manager
