@@ -29,3 +29,6 @@ A relay through the manager, which breaks G7. Waiting for a range without any un
 
 **Cost.** The first fence waits about 5 s for the detection of the cut. It still waits for the link if no node reaches both ends, if a
 target or all nodes run an earlier release, or if an unsettled block has no intact copy or no space.
+
+The manager first asked one node per second, so a tester, which is a model, noted that many nodes without a path would delay the fence. It now
+asks a quarter of them each second (`RepairDelegationTest`).

@@ -7,6 +7,9 @@
 namespace twinblock::manager {
 namespace {
 
+// The manager does not know which nodes reach both replicas, so it asks all within this many attempts.
+constexpr size_t kMaxAttemptCount = 4;
+
 bool has_disconnected_replicas(const Group& group, TimePoint now) {
   return std::ranges::any_of(group.assignments, [&](const ReplicaAssignment& first) {
     return first.is_running() && std::ranges::any_of(group.assignments, [&](const ReplicaAssignment& second) {
@@ -31,16 +34,18 @@ void delegate_repair(ClusterState& state, Outbox& outbox, const Volume& volume, 
     if (may_repair(node, volume)) nodes.push_back(&node);
   }
   if (nodes.empty()) return;
-  const Node& node = *nodes[attempt_index % nodes.size()];
   pb::RepairDelegation delegation;
   delegation.set_group_id(to_integer(group.get_id()));
   delegation.set_epoch(group.get_active().epoch());
   delegation.set_volume_id(to_integer(volume.get_id()));
-  delegation.set_principal(node.principal);
-  delegation.set_node_session_id(to_integer(node.id));
-  for (const ReplicaAssignment& assignment : group.assignments) {
-    if (assignment.is_running())
-      *outbox.get_update(*assignment.drive->shard).add_repair_delegations() = delegation;
+  const size_t stride = std::min(nodes.size(), kMaxAttemptCount);
+  for (size_t index = attempt_index % stride; index < nodes.size(); index += stride) {
+    delegation.set_principal(nodes[index]->principal);
+    delegation.set_node_session_id(to_integer(nodes[index]->id));
+    for (const ReplicaAssignment& assignment : group.assignments) {
+      if (assignment.is_running())
+        *outbox.get_update(*assignment.drive->shard).add_repair_delegations() = delegation;
+    }
   }
 }
 

@@ -338,6 +338,7 @@ void StubNode::on_leader_connected() {
   pb::ControlMessage message;
   pb::RegisterNode& registration = *message.mutable_register_node();
   registration.set_node_name(name);
+  registration.set_accepts_repair_delegations(true);
   *registration.mutable_revocation_cursor() = connection->get_revocation_cursor();
   for (const auto& [attachment_id, volume_id] : attachments) {
     pb::HeldAttachment& held = *registration.add_attachments();
