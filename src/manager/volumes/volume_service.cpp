@@ -70,6 +70,11 @@ Status validate_update(const Volume& volume, const pb::UpdateVolume& request) {
                         volume.get_name(), volume.get_record().size_bytes(), request.size_bytes());
     }
   }
+  if (request.bytes_per_second_limit() != 0 && request.bytes_per_second_limit() < kBlockSize) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "bytes_per_second_limit is {}, which is less than one block of {} bytes",
+                      request.bytes_per_second_limit(), kBlockSize);
+  }
   const auto& names = request.allowed_nodes().node_names();
   TWINBLOCK_RETURN_IF_ERROR(validate_node_names(names));
   for (const pb::AttachmentRecord& attachment : volume.get_state().attachments()) {

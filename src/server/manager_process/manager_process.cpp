@@ -1,7 +1,9 @@
 #include "server/manager_process/manager_process.h"
 
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
+#include "base/files.h"
 #include "config/process_config.h"
 #include "manager/manager.h"
 #include "platform/metadata/etcd_certificate.h"
@@ -71,11 +73,24 @@ Status run_manager(UringEnvironment& environment, const ManagerConfig& config,
   return {};
 }
 
+Status check_named_files(const ManagerConfig& config) {
+  for (const std::string& path : {config.api_certificate_path, config.etcd.authority_path,
+                                  config.etcd.certificate_path, config.etcd.key_path}) {
+    if (!path.empty()) TWINBLOCK_RETURN_IF_ERROR(read_small_file(path).get_status());
+  }
+  // systemd creates the directory of the audit log only at the start.
+  const std::filesystem::path directory = std::filesystem::path(config.database_path).parent_path();
+  if (!directory.empty() && access(directory.c_str(), F_OK) != 0)
+    return make_system_error(errno, "cannot create " + config.database_path);
+  return {};
+}
+
 }  // namespace
 
 Status run_manager_process(const std::string& config_path, bool is_check_only) {
   const Result<ManagerConfig> config = load_manager_config(config_path);
-  if (!config.is_ok() || is_check_only) return config.get_status();
+  if (!config.is_ok()) return config.get_status();
+  if (is_check_only) return check_named_files(*config);
   const SignalReceiver signals;
   // No IO waits for a manager, and the heartbeats of a large cluster would keep it spinning.
   auto environment = create_uring_environment(PollingMode::kNever);

@@ -39,6 +39,7 @@ TEST_F(AdministrationTest, InvalidRequestsChangeNothing) {
       {"create_volume { name: 'a' size_bytes: 8589934592 }", ErrorCode::kNoSpace},
       {"create_volume { name: 'v' size_bytes: 4096 }", ErrorCode::kAlreadyExists},
       {"update_volume { name: 'v' size_bytes: 8589934592 iops_limit: 1 }", ErrorCode::kNoSpace},
+      {"update_volume { name: 'v' bytes_per_second_limit: 200 }", ErrorCode::kInvalidArgument},
       {"delete_volume { name: 'a' }", ErrorCode::kNotFound},
       {"change_target { target_name: 'a' action: TARGET_ACTION_DRAIN }", ErrorCode::kNotFound},
       {"change_target { target_name: 'target-1' }", ErrorCode::kInvalidArgument},
