@@ -8,8 +8,15 @@ health was `ok`, and the node kept writing.
 **Cause.** Empty metadata has no voters, so it counted as verified. Only `volume create` looked at the unknown attachments of nodes.
 
 **Fix.** While the metadata has never had a volume and a node holds an attachment, the health is `unavailable`, and all commands that depend
-on the metadata fail. Both commands also fail while no drive has registered.
+on the metadata fail. Both commands and `credential revoke` also fail while no drive has registered.
 
-**Test.** `tests/unit/manager/empty_metadata_test.cpp`.
+With a blank target and no node, the manager's state equals that of a new cluster. The cluster directory lists the issued credentials, so
+the three commands fail if the metadata has never had a volume and lacks one of those targets.
 
-**Cost.** `cluster stop` fails on a new cluster without drives.
+**Tests.** `tests/unit/manager/empty_metadata_test.cpp` and `tests/cluster/test_lost_metadata_guards.py`.
+
+**Cost.** They fail on a new cluster until all its targets have registered.
+
+**Not fixed.** Through the HTTP API or a configuration file, that list is missing. Every reachable process then has the state of a new
+cluster, in which the commands are valid, and all earlier records are lost or unreachable.
+`test_stop_fails_without_the_list_of_issued_credentials` is expected to fail.

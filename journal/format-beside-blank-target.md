@@ -4,11 +4,11 @@
 
 **Cause.** The guard distrusted only metadata with no target at all.
 
-**Fix.** It also refuses if the manager knows neither a volume nor the drive's target.
+**Fix.** It also refuses if the manager knows neither a volume nor the drive's target. That alone missed metadata in which volumes had been
+created anew. So the command also reads the records of an unlisted drive, through a wrapper that discards the writes of the store's recovery.
+It refuses if they have another history id, or, without such ids, if the manager knows none of the drive's volume UUIDs.
 
-**Rejected.** Reading the drive's own records, because opening a store writes to the drive. So if the operator has also created volumes in the new
-metadata, the drive looks like one of a removed target, and `--force` formats it.
+**Tests.** `test_manager_without_metadata_beside_a_blank_target_confirms_no_format` and `test_format_is_refused_for_a_drive_of_the_lost_history`.
 
-**Test.** `test_manager_without_metadata_beside_a_blank_target_confirms_no_format`.
-
-**Cost.** In a cluster without volumes, the drive of a removed target needs `--skip-last-copy-check`.
+**Cost.** In a cluster without volumes, the drive of a removed target needs `--skip-last-copy-check`. So does a removed drive of
+release 1.0.0 whose volumes were all deleted. The check takes as long as opening the drive.

@@ -14,6 +14,7 @@
 #include "server/transport/revocation_list.h"
 #include "tools/cli/cluster_status.h"
 #include "tools/cli/output.h"
+#include "tools/cli/unknown_targets.h"
 #include "tools/local_cluster/provisioning.h"
 
 namespace twinblock {
@@ -157,14 +158,21 @@ bool warn_if_in_use(AdminSession& session, const std::vector<uint64_t>& serials)
   return is_in_use;
 }
 
-std::string describe_disconnected_targets(AdminSession& session) {
+// Fails if they may be all replicas of a group, which then keeps serving the revoked credential.
+Result<std::string> describe_disconnected_targets(AdminSession& session) {
   const Result<pb::ClusterStatus> status = session.fetch_status();
-  if (!status.is_ok()) return "; it is unknown which targets have received the revocation";
+  if (!status.is_ok()) return std::string("; it is unknown which targets have received the revocation");
   std::vector<std::string> names;
   for (const pb::TargetStatus& target : status->targets()) {
     if (parse_target_state(target.state()) == TargetState::kDown) names.push_back(target.id());
   }
-  if (names.empty()) return {};
+  if (names.empty()) return std::string();
+  if (names.size() >= 2 && status->unavailable_group_count() != 0) {
+    return make_error(ErrorCode::kUnavailable,
+                      "the revocation is stored, but the credential stays valid on {}, which may serve IO, "
+                      "until the manager reaches them",
+                      fmt::join(names, ", "));
+  }
   return fmt::format("; it stays valid on {} until the manager reaches them", fmt::join(names, ", "));
 }
 
@@ -183,8 +191,10 @@ Status revoke_credentials(const CredentialOptions& options, const GlobalOptions&
     const std::string& directory = (*session)->get_config().local_directory;
     if (!directory.empty()) TWINBLOCK_RETURN_IF_ERROR(record_revocations(directory, {serial}));
   }
-  print_message(global, fmt::format("revoked serial {}{}", fmt::join(*serials, ", "),
-                                    describe_disconnected_targets(**session)));
+  TWINBLOCK_RETURN_IF_ERROR(check_no_unknown_target(**session));
+  const Result<std::string> remark = describe_disconnected_targets(**session);
+  if (!remark.is_ok()) return remark.get_status();
+  print_message(global, fmt::format("revoked serial {}{}", fmt::join(*serials, ", "), *remark));
   return {};
 }
 

@@ -12,6 +12,7 @@
 #include "protocol/uuid.h"
 #include "store/block_store.h"
 #include "tools/cli/drive_aliases.h"
+#include "tools/cli/drive_history.h"
 #include "tools/cli/drive_signatures.h"
 #include "tools/cli/maintenance.h"
 #include "tools/cli/output.h"
@@ -83,8 +84,8 @@ Status check_same_cluster(const AdminSession& session, const TargetConfig& confi
                     cluster_id);
 }
 
-Status check_no_last_copy(const std::string& drive_uuid, const std::string& path, const TargetConfig& config,
-                          const GlobalOptions& global) {
+Status check_no_last_copy(UringEnvironment& environment, Drive& medium, const std::string& drive_uuid,
+                          const TargetConfig& config, const GlobalOptions& global) {
   auto session = AdminSession::open(global.cluster_path);
   if (!session.is_ok()) return session.get_status();
   TWINBLOCK_RETURN_IF_ERROR(check_same_cluster(**session, config));
@@ -100,21 +101,24 @@ Status check_no_last_copy(const std::string& drive_uuid, const std::string& path
                       "the manager knows no volume and no target {}, so it may have lost its metadata",
                       target_name);
   }
+  bool is_listed = false;
   for (const pb::TargetStatus& target : status->targets()) {
     for (const pb::DriveStatus& drive : target.drives()) {
+      // A drive that the manager has rejected has no capacity.
+      is_listed |= drive.uuid() == drive_uuid && drive.capacity_bytes() != 0;
       if (drive.uuid() != drive_uuid || !is_drive_needed(*status, drive)) continue;
       // The caller has `path` open, so a drive that serves elsewhere is the original of this clone.
-      const bool is_clone =
-          parse_drive_state(drive.state()) == DriveState::kUp &&
-          parse_health(status->health()) == Health::kOk &&
-          (target.id() != config.cluster.credential.identity.name || !is_same_drive(drive.path(), path));
+      const bool is_clone = parse_drive_state(drive.state()) == DriveState::kUp &&
+                            parse_health(status->health()) == Health::kOk &&
+                            (target.id() != config.cluster.credential.identity.name ||
+                             !is_same_drive(drive.path(), medium.get_path()));
       if (is_clone) continue;
       return make_error(ErrorCode::kBusy,
                         "a group still needs this drive of target {}; see `twinblock cluster status`",
                         target.id());
     }
   }
-  return {};
+  return is_listed ? Status() : check_same_history(environment, medium, **session, *status);
 }
 
 // Refuses to destroy what may be a last in_sync copy. Otherwise prints what --force destroys.
@@ -128,7 +132,7 @@ Status check_overwrite(UringEnvironment& environment, Drive& drive, const Target
     content =
         fmt::format("drive {} of {} cluster", identity->drive_uuid, is_own_cluster ? "this" : "another");
     const Status status = is_own_cluster && !options.skips_last_copy_check
-                              ? check_no_last_copy(identity->drive_uuid, drive.get_path(), config, global)
+                              ? check_no_last_copy(environment, drive, identity->drive_uuid, config, global)
                               : Status();
     if (!status.is_ok()) {
       return make_error(

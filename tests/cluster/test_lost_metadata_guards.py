@@ -1,0 +1,70 @@
+"""A manager that has lost its metadata and meets only blank targets confirms nothing about the others."""
+
+from frontend_support import Daemon
+from harness.known_issue import expect_defect, known_issue
+from harness.machine import wait_until
+from maintenance_support import format_drive, start_with_one_group
+from operations_support import assert_refused
+from recovery_support import erase_metadata
+
+
+def restart_with_blank_targets(start_cluster):
+    """Returns the cluster, and the stopped targets that hold the volume."""
+    cluster, mirror_ids = start_with_one_group(start_cluster, targets=4)
+    blank_ids = set(cluster.list_process_ids("target")) - set(mirror_ids)
+    cluster.kill(*cluster.list_process_ids())
+    erase_metadata(cluster)
+    cluster.start(only="manager-1")
+    for target_id in blank_ids:
+        assert format_drive(cluster, target_id, skip_last_copy_check=True).returncode == 0
+        cluster.start(only=target_id)
+    wait_until(lambda: cluster.get_status()["shard_count"] == 2, "the blank targets")
+    return cluster, mirror_ids
+
+
+def test_format_is_refused_for_a_drive_of_the_lost_history(start_cluster):
+    cluster, (mirror_id, _) = restart_with_blank_targets(start_cluster)
+    cluster.create_volume("data", "4M")
+    assert_refused(format_drive(cluster, mirror_id), "may have lost its metadata")
+
+
+def test_format_is_permitted_for_a_removed_drive_with_old_replicas(start_cluster):
+    cluster, (removed_id, _) = start_with_one_group(start_cluster, targets=4)
+    cluster.kill(removed_id)
+    cluster.wait_until_removed(removed_id, "data")
+    cluster.wait_until_healthy()
+    cluster.run("target", "remove", removed_id, cluster=cluster.directory / "client.toml")
+    assert format_drive(cluster, removed_id).returncode == 0
+
+
+def test_stop_fence_and_revocation_name_the_unknown_targets(start_cluster):
+    cluster, mirror_ids = restart_with_blank_targets(start_cluster)
+    for command in (["cluster", "stop"], ["node", "fence", "writer"], ["credential", "revoke", "12345"]):
+        assert_refused(cluster.run(*command, check=False), ", ".join(sorted(mirror_ids)))
+
+
+@known_issue("without the cluster directory, lost metadata beside blank targets looks like a new cluster")
+def test_stop_fails_without_the_list_of_issued_credentials(start_cluster):
+    cluster, _ = restart_with_blank_targets(start_cluster)
+    result = cluster.run("cluster", "stop", cluster=cluster.directory / "client.toml", check=False)
+    with expect_defect():
+        assert result.returncode == 1
+
+
+def test_refused_detach_completes_after_the_recovery(start_cluster):
+    cluster, target_ids = start_with_one_group(start_cluster, targets=2)
+    daemon = Daemon(cluster)
+    daemon.attach("data")
+    cluster.pause(*target_ids)
+    cluster.kill("manager-1")
+    erase_metadata(cluster)
+    cluster.start(only="manager-1")
+    assert_refused(daemon.run("detach", "data", check=False), "has not been issued")
+    cluster.resume(*target_ids)
+    wait_until(lambda: len(cluster.get_status()["targets"]) == 2, "the targets")
+    cluster.run("cluster", "recover-metadata")
+    wait_until(lambda: not cluster.show_volume("data")["attachments"], "the detach", timeout_seconds=30)
+
+
+def test_new_cluster_can_be_stopped(start_cluster):
+    assert "2 of 2 drives are sealed" in start_cluster(targets=2).run("cluster", "stop").stdout
