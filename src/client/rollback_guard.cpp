@@ -5,8 +5,8 @@
 //   a second restart, the commits of the first recovery can hide the difference.
 // - The attachment's newest write and read must still be there. Another node may have overwritten them.
 //
-// The sources of recent merges cover the case in which both miss. An attachment that has missed more merges
-// than the record lists has no evidence, and refuses.
+// The sources of recent merges cover the case in which both miss. If the record no longer lists the
+// first merge that an attachment has missed, it has no evidence, and refuses.
 #include "client/rollback_guard.h"
 
 #include <spdlog/spdlog.h>
@@ -124,7 +124,8 @@ Task<Status> RollbackGuard::check_epoch(const EpochContext& context) {
     accepted_epoch_ = last_salvage_epoch_;
     has_served_after_rollback_ = newest_write_.is_missing = newest_read_.is_missing = false;
   }
-  check_merge_sources();
+  check_merge_sources(group_.get_retained_merge_sources());
+  check_merge_sources(group_.get_recent_merge_sources());
   TWINBLOCK_CO_RETURN_IF_ERROR(co_await check_sequences(context));
   bool are_known_blocks_unchanged = true;
   for (KnownBlock* block : {&newest_write_, &newest_read_}) {
@@ -133,8 +134,7 @@ Task<Status> RollbackGuard::check_epoch(const EpochContext& context) {
     are_known_blocks_unchanged &= *is_unchanged;
   }
   if (!context.is_current()) co_return ErrorCode::kStaleEpoch;
-  if (newest_write_.is_missing || newest_read_.is_missing ||
-      accepted_epoch_ < group_.get_last_unlisted_merge_epoch() ||
+  if (newest_write_.is_missing || newest_read_.is_missing || !is_first_missed_merge_listed() ||
       (has_served_after_rollback_ && !is_resynchronized(are_known_blocks_unchanged))) {
     mark_coverage("c5_refused");
     spdlog::error("attachment {} refuses epoch {} of group {}: its replicas may have gone backwards",
@@ -148,16 +148,28 @@ Task<Status> RollbackGuard::check_epoch(const EpochContext& context) {
   co_return Status();
 }
 
-void RollbackGuard::check_merge_sources() {
+// A later merge starts from the install record of that one, which the manager checks.
+bool RollbackGuard::is_first_missed_merge_listed() const {
+  return accepted_epoch_ >= group_.get_last_unlisted_merge_epoch() ||
+         std::ranges::any_of(group_.get_retained_merge_sources(), [this](const pb::MergeSource& source) {
+           return Epoch{source.last_dropped_merge_epoch()} <= accepted_epoch_ &&
+                  accepted_epoch_ < Epoch{source.merge_epoch()};
+         });
+}
+
+void RollbackGuard::check_merge_sources(const std::vector<pb::MergeSource>& sources) {
   for (KnownReplica& known : known_replicas_) {
-    for (const pb::MergeSource& source : group_.get_recent_merge_sources()) {
+    for (const pb::MergeSource& source : sources) {
       // A merge before accepted_epoch_ cannot have dropped a write that this node has seen since.
       if (source.incarnation() != known.history.incarnation || Epoch{source.merge_epoch()} < accepted_epoch_)
         continue;
       known.has_merged_intact = source.retained_commit_sequence() >= known.history.commit_sequence;
       known.has_gone_back |= !known.has_merged_intact;
-      known.has_merged_damaged |= source.damaged_commit_sequence() != 0 &&
-                                  source.damaged_commit_sequence() <= known.history.commit_sequence;
+      const auto& volume_ids = source.damaged_volume_ids();
+      known.has_merged_damaged |=
+          source.damaged_commit_sequence() != 0 &&
+          (volume_ids.empty() || std::ranges::count(volume_ids, to_integer(volume_id_)) > 0) &&
+          source.damaged_commit_sequence() <= known.history.commit_sequence;
       has_served_after_rollback_ |= known.has_gone_back && known.was_in_sync;
     }
   }

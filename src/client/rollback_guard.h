@@ -53,7 +53,8 @@ class RollbackGuard final : private MirrorGroup::EpochListener {
   void accept_epoch();
   Task<> verify_in_background();
   Task<Status> check_epoch(const EpochContext& context);
-  void check_merge_sources();
+  void check_merge_sources(const std::vector<pb::MergeSource>& sources);
+  bool is_first_missed_merge_listed() const;
   Task<Status> check_sequences(const EpochContext& context);
   // Returns whether the block still has exactly its known version.
   static Task<Result<bool>> check_block(const EpochContext& context, KnownBlock& block);

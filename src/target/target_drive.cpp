@@ -416,11 +416,14 @@ pb::DriveInventory TargetDrive::make_inventory() const {
     if (!replica->is_stored()) continue;
     pb::ReplicaReport& report = *inventory.add_replicas() = replica->make_report();
     if (!is_open()) continue;
+    std::set<uint64_t> volume_ids;
     for (const TornBlock& block : store_->list_torn_blocks(group_id)) {
-      if (block.commit_sequence != 0 &&
-          (report.torn_commit_sequence() == 0 || block.commit_sequence < report.torn_commit_sequence()))
+      if (block.commit_sequence == 0) continue;
+      volume_ids.insert(to_integer(block.segment.volume_id));
+      if (report.torn_commit_sequence() == 0 || block.commit_sequence < report.torn_commit_sequence())
         report.set_torn_commit_sequence(block.commit_sequence);
     }
+    report.mutable_torn_volume_ids()->Add(volume_ids.begin(), volume_ids.end());
   }
   return inventory;
 }

@@ -11,33 +11,66 @@ namespace {
 
 // Stands for damage in an unknown commit.
 constexpr uint64_t kFirstCommitSequence = 1;
+// Limits the size of the group record. Damage in more volumes counts for all.
+constexpr size_t kMaxDamagedVolumeCount = 16;
 
-// 0 means no damage.
-uint64_t select_earlier_commit(uint64_t left, uint64_t right) {
-  return left == 0 || right == 0 ? std::max(left, right) : std::min(left, right);
+struct Damage {
+  uint64_t commit_sequence = 0;                            // 0 means no damage.
+  google::protobuf::RepeatedField<uint64_t> volume_ids{};  // Empty if they are unknown.
+};
+
+Damage merge_damage(const Damage& left, const Damage& right) {
+  if (left.commit_sequence == 0) return right;
+  if (right.commit_sequence == 0) return left;
+  Damage result{.commit_sequence = std::min(left.commit_sequence, right.commit_sequence)};
+  std::set<uint64_t> volume_ids(left.volume_ids.begin(), left.volume_ids.end());
+  volume_ids.insert(right.volume_ids.begin(), right.volume_ids.end());
+  if (!left.volume_ids.empty() && !right.volume_ids.empty())
+    result.volume_ids.Add(volume_ids.begin(), volume_ids.end());
+  return result;
 }
 
-uint64_t get_damaged_commit(const Group& group, const ReplicaAssignment& member) {
-  return member.stored->damage_epoch() == group.get_active().epoch()
-             ? member.stored->damaged_commit_sequence()
-             : 0;
+// These two take a pb::StoredAssignment or a pb::MergeSource.
+Damage get_damage(const auto& record) {
+  return {record.damaged_commit_sequence(), record.damaged_volume_ids()};
+}
+
+void set_damage(auto& record, const Damage& damage) {
+  record.set_damaged_commit_sequence(damage.commit_sequence);
+  record.clear_damaged_volume_ids();
+  if (damage.commit_sequence != 0 && std::cmp_less_equal(damage.volume_ids.size(), kMaxDamagedVolumeCount))
+    *record.mutable_damaged_volume_ids() = damage.volume_ids;
+}
+
+Damage get_damaged_commit(const Group& group, const ReplicaAssignment& member) {
+  return member.stored->damage_epoch() == group.get_active().epoch() ? get_damage(*member.stored) : Damage();
+}
+
+Damage get_torn_commit(const ReplicaAssignment& member) {
+  return {member.stored->torn_commit_sequence(), member.stored->torn_volume_ids()};
+}
+
+bool is_same_damage(const Damage& left, const Damage& right) {
+  return left.commit_sequence == right.commit_sequence &&
+         std::ranges::equal(left.volume_ids, right.volume_ids);
 }
 
 void store_damaged_commit(ClusterState& state, Group& group, ReplicaAssignment& member,
-                          uint64_t commit_sequence) {
-  const uint64_t known_sequence = get_damaged_commit(group, member);
-  if (select_earlier_commit(known_sequence, commit_sequence) == known_sequence) return;
+                          const Damage& damage) {
+  const Damage known_damage = get_damaged_commit(group, member);
+  const Damage total_damage = merge_damage(known_damage, damage);
+  if (is_same_damage(total_damage, known_damage)) return;
   pb::StoredAssignment& stored = state.edit_assignment(group, member);
   stored.set_damage_epoch(group.get_active().epoch());
-  stored.set_damaged_commit_sequence(commit_sequence);
+  set_damage(stored, total_damage);
 }
 
 // A member that has not completed its merge may have rolled its torn blocks back without a report.
-uint64_t get_undecided_commit(const Group& group, const ReplicaAssignment& member) {
+Damage get_undecided_commit(const Group& group, const ReplicaAssignment& member) {
   const bool is_merging = group.get_active().phase() == pb::GROUP_PHASE_MERGING &&
                           member.replica != nullptr && is_in_sync(*member.replica) &&
                           !member.stored->is_copy_complete();
-  return is_merging ? member.stored->torn_commit_sequence() : 0;
+  return is_merging ? get_torn_commit(member) : Damage();
 }
 
 }  // namespace
@@ -50,11 +83,14 @@ void register_torn_commits(ClusterState& state, const Drive& drive, const pb::Dr
         member->replica->incarnation() == drive.stored->incarnation())
       continue;
     // R7: with a witness, no restored mirror can roll the blocks back.
-    const uint64_t commit_sequence =
-        is_witnessed(drive, get_serving_incarnation(*group, *member)) ? 0 : report.torn_commit_sequence();
-    if (commit_sequence == member->stored->torn_commit_sequence()) continue;
+    const Damage damage = is_witnessed(drive, get_serving_incarnation(*group, *member))
+                              ? Damage()
+                              : Damage{report.torn_commit_sequence(), report.torn_volume_ids()};
+    if (is_same_damage(damage, get_torn_commit(*member))) continue;
     store_damaged_commit(state, *group, *member, get_undecided_commit(*group, *member));
-    state.edit_assignment(*group, *member).set_torn_commit_sequence(commit_sequence);
+    pb::StoredAssignment& stored = state.edit_assignment(*group, *member);
+    stored.set_torn_commit_sequence(damage.commit_sequence);
+    *stored.mutable_torn_volume_ids() = damage.volume_ids;
   }
 }
 
@@ -62,9 +98,9 @@ void record_disproved_writes(ClusterState& state, Group& group, const pb::CopyCo
   for (int index = 0; index < group.get_active().replicas_size(); ++index) {
     ReplicaAssignment& source = *group.find_assignment(group.get_active().replicas(index).drive_uuid());
     if ((completion.disproved_source_mask() & (1U << index)) != 0)
-      store_damaged_commit(state, group, source, kFirstCommitSequence);
+      store_damaged_commit(state, group, source, {kFirstCommitSequence, completion.disproved_volume_ids()});
     if ((completion.rolled_back_source_mask() & (1U << index)) != 0)
-      store_damaged_commit(state, group, source, source.stored->torn_commit_sequence());
+      store_damaged_commit(state, group, source, get_torn_commit(source));
   }
 }
 
@@ -73,15 +109,15 @@ void mark_damaged_sources(const Group& group, pb::GroupRecord& next) {
       group.get_active().phase() == pb::GROUP_PHASE_MERGING || next.phase() == pb::GROUP_PHASE_MERGING;
   if (!is_merging) return;
   for (const ReplicaAssignment& member : group.assignments) {
-    const uint64_t commit_sequence =
-        member.stored->is_damaged()
-            ? kFirstCommitSequence
-            : select_earlier_commit(get_damaged_commit(group, member), get_undecided_commit(group, member));
+    const Damage damage = member.stored->is_damaged() ? Damage{kFirstCommitSequence}
+                                                      : merge_damage(get_damaged_commit(group, member),
+                                                                     get_undecided_commit(group, member));
     // After an interrupted merge, a client knows the drive by an earlier incarnation.
-    for (pb::MergeSource& source : *next.mutable_recent_merge_sources()) {
-      if (source.drive_checksum() == compute_drive_checksum(member.drive->get_uuid()))
-        source.set_damaged_commit_sequence(
-            select_earlier_commit(source.damaged_commit_sequence(), commit_sequence));
+    for (auto* sources : {next.mutable_retained_merge_sources(), next.mutable_recent_merge_sources()}) {
+      for (pb::MergeSource& source : *sources) {
+        if (source.drive_checksum() == compute_drive_checksum(member.drive->get_uuid()))
+          set_damage(source, merge_damage(get_damage(source), damage));
+      }
     }
   }
 }
