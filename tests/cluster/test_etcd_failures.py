@@ -110,19 +110,35 @@ def long_election_timeout(tmp_path, monkeypatch):
     monkeypatch.setenv("PATH", str(tmp_path), prepend=":")
 
 
-def test_leader_stays_and_fails_a_target_over_with_1500_ms_per_etcd_sync(
-    long_election_timeout, start_cluster
-):
+def kill_target_with_1500_ms_per_etcd_sync(start_cluster):
+    """Returns a function that checks the failover."""
     cluster = start_cluster(managers=3, targets=3, groups_per_volume=1)
     handle = connect_nbd(cluster.serve(cluster.create_volume("data")).get_uri())
     expected_term_count, target_id = count_terms(cluster), cluster.get_replica_targets("data")[0]
     start_sync_delay(cluster, 1500)
     cluster.kill(target_id)
-    wait_until(lambda: read_block(handle, 0), "the failover", timeout_seconds=120)
-    assert count_terms(cluster) == expected_term_count
+
+    def check_failover(timeout_seconds):
+        wait_until(lambda: read_block(handle, 0), "the failover", timeout_seconds=timeout_seconds)
+        assert count_terms(cluster) == expected_term_count
+
+    return check_failover
 
 
-def test_leader_stays_and_reports_the_latency_with_10_s_per_etcd_sync(long_election_timeout, start_cluster):
+def test_leader_stays_and_fails_a_target_over_with_1500_ms_per_etcd_sync(
+    long_election_timeout, start_cluster
+):
+    kill_target_with_1500_ms_per_etcd_sync(start_cluster)(timeout_seconds=120)
+
+
+@known_issue("an etcd whose syncs outlast its election timeout may elect no leader", is_strict=False)
+def test_target_fails_over_with_etcd_syncs_above_its_election_timeout(start_cluster):
+    check_failover = kill_target_with_1500_ms_per_etcd_sync(start_cluster)
+    with expect_defect():
+        check_failover(timeout_seconds=35)
+
+
+def test_leader_stays_and_reports_the_latency_with_10_s_per_etcd_sync(start_cluster):
     cluster = start_cluster(managers=3, targets=2)
     leader_id = cluster.get_leader()
     start_sync_delay(cluster, 10_000)
@@ -164,3 +180,21 @@ def test_target_fails_over_after_the_history_has_filled_etcd(start_cluster, monk
     exceed_etcd_quota(cluster, itertools.repeat("filler"))
     cluster.kill(target_id)
     wait_until(lambda: read_block(handle, 0), "the failover")
+
+
+@known_issue("an etcd whose current keys exceed its quota commits no failover")
+def test_target_fails_over_while_current_keys_exceed_the_quota(start_cluster, monkeypatch):
+    cluster = start_cluster(managers=3, targets=3, groups_per_volume=1)
+    handle = connect_nbd(cluster.serve(cluster.create_volume("data")).get_uri())
+    target_id = cluster.get_replica_targets("data")[0]
+    for index in range(5):
+        run_etcdctl(cluster, "put", f"filler-{index}", value=b"x" * (1 << 20)).check_returncode()
+    cluster.kill(*cluster.list_process_ids("etcd"))
+    monkeypatch.setenv("ETCD_QUOTA_BACKEND_BYTES", str(4 << 20))
+    cluster.start()
+    cluster.kill(target_id)
+    data = read_block(handle, 0)
+    run_etcdctl(cluster, "del", "--prefix", "filler-").check_returncode()
+    wait_until(lambda: read_block(handle, 0), "the failover after the deletion")
+    with expect_defect():
+        assert data is not None

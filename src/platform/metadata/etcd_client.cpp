@@ -118,13 +118,16 @@ Duration EtcdClient::get_timeout_extension() const {
 }
 
 // The member list comes from memory, while the status waits for a sync. It names a missing leader or an
-// alarm.
+// alarm. A majority that runs without a leader counts too, because slow syncs make etcd's elections time out.
 bool EtcdClient::is_any_member_stalled() {
+  size_t leaderless_count = 0;
   for (size_t index = 0; index < clients_.size(); ++index) {
     if (!identify_member(index, kFirstAttemptTimeout).is_ok() || !endpoints_->check_majority(index).is_ok())
       continue;
     const Result<json> reply = send_to_member(index, "maintenance/status", json::object(), kProbeTimeout);
-    return !reply.is_ok() || get_etcd_array(*reply, "/errors").empty();
+    if (!reply.is_ok() || get_etcd_array(*reply, "/errors").empty()) return true;
+    if (get_etcd_string(*reply, "/errors/0").find("no leader") == std::string::npos) return false;
+    if (++leaderless_count > clients_.size() / 2) return true;
   }
   return false;
 }

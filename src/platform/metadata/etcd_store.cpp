@@ -194,14 +194,16 @@ class Election {
     return takeover.get_status();
   }
 
-  // etcd may have become fast again since the last heartbeat of a dead leader.
+  // etcd may have become fast again since the last heartbeat of a dead leader. If it commits no probe either,
+  // the silence says nothing about the leader.
   void measure_slow_writes() {
     const Duration extension = client_.get_timeout_extension();
     if (extension == Duration::zero()) return;
     const TimePoint start_time = Clock::now();
     const json request = {{"success", json::array({make_etcd_put(prefix_ + "probe", "")})}};
-    if (client_.send_request("kv/txn", request, std::min(extension, kEtcdUnreachableTimeout)).is_ok())
-      client_.record_write_latency(Clock::now() - start_time);
+    const bool is_committed =
+        client_.send_request("kv/txn", request, std::min(extension, kEtcdUnreachableTimeout)).is_ok();
+    client_.record_write_latency(Clock::now() - (is_committed ? start_time : heartbeat_time_));
   }
 
   void record_heartbeat(const std::string& value) {
