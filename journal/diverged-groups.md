@@ -14,8 +14,15 @@ reason, two recoveries on separate drives could issue one group id. They always 
 ## Fix
 
 A salvage, an acceptance of an unproven group, and a creation after a recovery add a *branch* to the group record: a random id, its
-first epoch and the epoch before it. A record that is newer than that parent and lacks the id has diverged. A leader that sees one stops
-leading, and a recovery is refused and names the drives. Volume ids continue at a random offset.
+first epoch and the epoch before it. A record that is newer than that parent and lacks the id has diverged. A recovery with both sides is
+refused and names the drives. Volume ids continue at a random offset.
+
+At first a leader that saw such a record stopped leading, so one group stopped the cluster. It now treats that shard as absent, which is the
+state that the operator has accepted. If the drive has a branch that the metadata lacks, it may have later writes, and the group's volumes
+cannot be attached until an operator decides.
+
+Each listed drive owns a part of a generation's group ids, and a recovery starts in the part of a drive that has reported. Two recoveries
+with the same target list and no common drive therefore issue distinct ids, for at least 262,144 groups divided by the number of drives.
 
 The first version compared only the epoch of the last salvage. It missed drives with a salvage of their own, later writes in lower epochs,
 and acceptances. It remains for records of earlier releases, which list no branches.
@@ -31,12 +38,12 @@ writes.
 
 ## Cost
 
-No manager leads until the operator has acted, also if the returning drives have only the data that the salvage gave up. A group record
+The other drives of that shard are unused too, because a shard has one revision and one list of volumes. A group record
 grows by 3 bytes, and by about 20 for each branch.
 
 ## What no rule can do
 
-Two recoveries that share no drive cannot agree on distinct ids, so equal group ids are detected and not prevented.
+Two recoveries whose target lists differ have no common division of the 32-bit ids, so equal ids remain possible there, and are detected.
 
 A setting that only the missing drives stored cannot be restored: the reporting drives equal those of a history without that change. The
 only other answer is to wait, which `--allow-missing-targets` ends by definition. All replicas of one group

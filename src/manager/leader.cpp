@@ -6,6 +6,7 @@
 #include "manager/authorization.h"
 #include "manager/groups/group_reconciler.h"
 #include "manager/groups/unrecorded_epochs.h"
+#include "manager/health/diverged_shards.h"
 #include "manager/health/slow_drive_detector.h"
 #include "manager/health/target_registry.h"
 #include "manager/maintenance_service.h"
@@ -120,6 +121,7 @@ class Leader final : public TermHandler {
     if (message.has_register_node()) {
       TWINBLOCK_RETURN_IF_ERROR(attachments_.register_node(id, peer, message.register_node()));
       state_.nodes.at(id).answers_commit_queries = message.register_node().answers_commit_queries();
+      groups_.handle_node_registration(state_.nodes.at(id), message.register_node());
       state_.nodes.at(id).protocol_version = context_.sessions.get_protocol_version(id);
       status_.record_message(id, message);
       return {};
@@ -148,6 +150,7 @@ class Leader final : public TermHandler {
   }
 
   void handle_close(SessionId id, bool is_closed_by_peer) override {
+    state_.diverged_shards.erase(id);
     if (const auto shard = state_.shards.find(id); shard != state_.shards.end()) {
       targets_.unregister_shard(shard->second, is_closed_by_peer);
     } else if (const auto node = state_.nodes.find(id); node != state_.nodes.end()) {
@@ -294,7 +297,8 @@ class Leader final : public TermHandler {
       return {};
     if (const auto problem = find_lost_metadata_problem(state_))
       return make_error(ErrorCode::kUnavailable, "{}; {}", problem->description(), problem->action());
-    if (state_.drives.empty() && (request.has_stop_cluster() || request.has_fence_whole_node())) {
+    if (state_.drives.empty() &&
+        (request.has_stop_cluster() || request.has_fence_whole_node() || request.has_revoke_credential())) {
       return {
           ErrorCode::kUnavailable,
           "no drive has registered, so the metadata may be lost and IO may continue; connect the targets"};
@@ -323,7 +327,10 @@ class Leader final : public TermHandler {
     const TimePoint deadline = context_.environment.get_time() + kRequestTimeout;
     // The first majority releases the record of the deletion, and the second has stored it.
     if (is_deletion(request)) TWINBLOCK_CO_RETURN_IF_ERROR(co_await quorum_.wait_for_majority(deadline));
+    const bool is_stop = request.change_target().action() == pb::TARGET_ACTION_PREPARE_STOP;
+    if (is_stop) quorum_.count_votes();
     if (is_deletion(request) || request.has_revoke_credential() ||
+        (is_stop && quorum_.is_stopping_voter_leaving()) ||
         request.change_target().action() == pb::TARGET_ACTION_REMOVE) {
       co_return co_await quorum_.wait_for_majority(deadline);
     }
@@ -368,6 +375,8 @@ class Leader final : public TermHandler {
     for (const auto& [id, shard] : state_.shards) {
       if (!shard.is_silent) target_set.add_shard(shard.target->get_name(), shard.index, shard.incarnation);
     }
+    for (const auto& [id, shard] : state_.diverged_shards)
+      target_set.add_shard(shard.target_name, shard.index, shard.incarnation);
     return target_set;
   }
 
@@ -485,7 +494,13 @@ class Leader final : public TermHandler {
   Result<pb::AdminReply> confirm_metadata(const pb::ConfirmMetadata& request) {
     const auto former_voters = quorum_.confirm_metadata();
     if (!former_voters.is_ok()) return former_voters.get_status();
-    if (state_.cluster->may_lack_volumes()) state_.edit_cluster().clear_may_lack_volumes();
+    if (state_.cluster->may_lack_volumes()) {
+      state_.edit_cluster().clear_may_lack_volumes();
+      // The target list names the missed drives.
+      ++state_.drive_set_version;
+      state_.request_majority();
+    }
+    discard_unknown_branches(state_);
     pb::AdminReply reply;
     reply.set_message(fmt::format("the metadata is confirmed, with the recorded epochs of {} waiting groups",
                                   confirm_recorded_epochs(state_, request.accept_unproven_groups())));
@@ -501,7 +516,7 @@ class Leader final : public TermHandler {
     if (auto reply = find_recovery_result(*state_.cluster, request)) co_return std::move(*reply);
     TWINBLOCK_CO_RETURN_IF_ERROR(build_target_set().check_request(request));
     co_await sleep_until(context_.environment, start_time_ + kStalenessDetectionTime);
-    if (has_unknown_volumes(state_) ||
+    if (has_unknown_volumes(state_) || !state_.diverged_shards.empty() ||
         ((!state_.quorum.is_metadata_verified || find_lost_metadata_problem(state_)) &&
          request.recover_metadata().allow_missing_targets() && !state_.shards.empty())) {
       context_.sessions.request_metadata_recovery();

@@ -12,7 +12,6 @@ namespace twinblock::manager {
 namespace {
 
 constexpr Duration kSealTimeout = 5s;
-constexpr uint32_t kFirstSealingProtocolVersion = 2;
 
 pb::AdminReply make_reply(const std::string& message) {
   spdlog::info("{}", message);
@@ -38,6 +37,9 @@ bool may_serve_io(const Group& group) {
 Task<Result<pb::AdminReply>> WitnessService::stop_cluster() {
   mark_coverage("manager_cluster_stop");
   std::map<std::string, uint64_t> awaited_incarnations;  // By drive UUID.
+  // A target that is cut off now is sealed when it registers again.
+  for (auto& [uuid, drive] : state_.drives)
+    state_.edit_drive(drive).set_stopped_incarnation(drive.stored->incarnation());
   // All drives become unreachable in one step, so no group has a replica to which it could fail over.
   for (auto& [id, shard] : state_.shards) {
     shard.is_seal_requested = true;

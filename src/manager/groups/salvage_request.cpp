@@ -20,8 +20,8 @@ bool may_return(const Drive& drive) {
   const bool is_target_absent = drive.target->shards.empty();
   return drive.report.health() != pb::DRIVE_HEALTH_FAILED &&
          (drive.shard != nullptr || drive.stored->is_stopping() ||
-          (is_target_absent &&
-           (drive.target->has_timed_out || has_final_witness(drive, drive.stored->incarnation()))));
+          (is_target_absent && (drive.target->stored->may_be_running() ||
+                                has_final_witness(drive, drive.stored->incarnation()))));
 }
 
 bool is_awaited_source(const Group& group, const ReplicaAssignment& assignment) {

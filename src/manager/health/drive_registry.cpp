@@ -86,6 +86,20 @@ bool has_left_previous_location(const Drive& drive, const Shard& shard, const pb
           std::ranges::count(inventory.witnesses(), incarnation, &pb::CommitWitness::incarnation) > 0);
 }
 
+// A drive that a reload adds to a stopping target stops with it.
+void inherit_prepared_stop(ClusterState& state, Drive& drive) {
+  const Drive* stopping_drive = nullptr;
+  for (const auto& [uuid, other] : drive.target->drives) {
+    if (other == &drive || other->stored->incarnation() != drive.stored->incarnation()) continue;
+    if (!other->stored->is_stopping()) return;
+    stopping_drive = other;
+  }
+  if (stopping_drive == nullptr) return;
+  state.edit_drive(drive).set_is_stopping(true);
+  state.edit_drive(drive).set_stop_deferral_seconds(stopping_drive->stored->stop_deferral_seconds());
+  drive.stop_deadline = stopping_drive->stop_deadline;
+}
+
 std::set<uint64_t> list_referenced_incarnations(const Drive& drive) {
   std::set<uint64_t> incarnations;
   for (const auto& [id, group] : drive.groups) {
@@ -240,6 +254,7 @@ Drive& DriveRegistry::register_drive(Shard& shard, const pb::DriveInventory& inv
   if (drive.stored->incarnation() != shard.incarnation) {
     if (is_known) shard.target->restart_time = state_.get_time();
     begin_incarnation(drive, inventory);
+    if (!is_known) inherit_prepared_stop(state_, drive);
   }
   if (has_dropped_commit) {
     state_.edit_drive(drive).set_discarded_record_count(inventory.discarded_record_count());

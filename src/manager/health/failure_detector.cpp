@@ -155,6 +155,9 @@ void FailureDetector::handle_contact(Shard& shard) {
   }
   if (!std::exchange(shard.is_silent, false)) return;
   spdlog::info("target {} shard {} is responding again", shard.target->get_name(), shard.index);
+  if (shard.target->stored->may_be_running() &&
+      std::ranges::none_of(shard.target->shards, [](const auto& entry) { return entry.second->is_silent; }))
+    state_.edit_target(*shard.target).clear_may_be_running();
   handle_return(shard);
 }
 
@@ -390,6 +393,7 @@ void FailureDetector::check_silence() {
     if (shard.is_silent || shard.last_contact_time > contact_limit) continue;
     spdlog::warn("target {} shard {} is silent", shard.target->get_name(), shard.index);
     shard.is_silent = true;
+    if (!shard.target->stored->may_be_running()) state_.edit_target(*shard.target).set_may_be_running(true);
   }
   check_isolation();
   for (const auto& [id, shard] : state_.shards) {

@@ -5,8 +5,8 @@
 #include "base/address.h"
 #include "base/quoted_text.h"
 #include "base/simulation_hooks.h"
-#include "manager/groups/group_branches.h"
 #include "manager/groups/unrecorded_epochs.h"
+#include "manager/health/diverged_shards.h"
 #include "manager/health/drive_witnesses.h"
 #include "manager/metadata/feature_upgrade.h"
 #include "manager/metadata/history_id.h"
@@ -142,19 +142,15 @@ std::string TargetRegistry::find_staleness(const std::string& target_name,
     known_revision = state_.cluster->revision();
   for (const pb::DriveInventory& inventory : registration.drives()) {
     if (!is_identified(inventory.report())) continue;
-    if (const uint32_t history_id = get_history_id(inventory.replica_term_id());
-        history_id != 0 && history_id != state_.cluster->history_id()) {
-      return fmt::format("history {:08x}", history_id);
-    }
+    if (is_other_history(inventory.replica_term_id(), state_.cluster->history_id()))
+      return fmt::format("history {:08x}", get_history_id(inventory.replica_term_id()));
     if (const Drive* drive = state_.find_drive(inventory.report().drive_uuid())) {
       known_revision = std::max(known_revision, drive->sent_revision);
     }
     for (const pb::ReplicaReport& replica : inventory.replicas()) {
       const Group* group = state_.find_group(replica.group_id());
       if (group == nullptr || replica.installed_epoch() > group->stored->last_epoch ||
-          replica.active_record().epoch() > group->get_active().epoch() ||
-          has_diverging_branch(replica.active_record(), group->get_active()) ||
-          has_diverging_branch(group->get_active(), replica.active_record())) {
+          replica.active_record().epoch() > group->get_active().epoch()) {
         return fmt::format("epoch {} of group {}", replica.installed_epoch(), replica.group_id());
       }
     }
@@ -175,6 +171,12 @@ std::string TargetRegistry::find_staleness(const std::string& target_name,
 Status TargetRegistry::register_shard(SessionId id, const std::string& target_name,
                                       const pb::RegisterShard& registration) {
   TWINBLOCK_RETURN_IF_ERROR(validate_registration(target_name, registration));
+  if (detect_diverged_shard(state_, id, target_name, registration)) {
+    // The diverged drive has opened late.
+    if (const auto previous = state_.shards.find(id); previous != state_.shards.end())
+      unregister_shard(previous->second, false);
+    return {};
+  }
   if (const std::string evidence = find_staleness(target_name, registration); !evidence.empty()) {
     mark_coverage("manager_stale_metadata");
     spdlog::error("target {} has seen {}, which the metadata lacks", target_name, evidence);
@@ -206,6 +208,7 @@ Status TargetRegistry::register_shard(SessionId id, const std::string& target_na
   if (is_new_target || target.stored->rack() != registration.rack()) {
     state_.edit_target(target).set_rack(registration.rack());
   }
+  if (target.stored->may_be_running()) state_.edit_target(target).clear_may_be_running();
   state_.shards[id].update = std::move(unsent_update);
   state_.shards[id].encoded_volumes = std::move(unsent_volumes);
   add_shard(id, target, registration);
@@ -247,6 +250,11 @@ void TargetRegistry::add_shard(SessionId id, Target& target, const pb::RegisterS
   spdlog::info("target {} shard {} registered at {} with {} drives", target.get_name(), shard.index,
                quote_text(shard.address), registration.drives_size());
   drives_.register_drives(shard, registration);
+  shard.is_seal_requested = shard.protocol_version >= kFirstSealingProtocolVersion &&
+                            std::ranges::any_of(shard.drives, [&](const Drive* drive) {
+                              return drive->stored->stopped_incarnation() == shard.incarnation;
+                            });
+  if (shard.is_seal_requested) outbox_.get_update(shard).set_is_seal_requested(true);
   drives_.resolve_moved_drives();
   register_missed_drives(state_, target.get_name(), registration);
   register_volumes(shard, registration);
@@ -303,7 +311,9 @@ void TargetRegistry::unregister_shard(Shard& shard, bool is_closed_by_peer) {
   detector_.check_pause();
   Target& target = *shard.target;
   target.is_known_dead = is_closed_by_peer && !shard.is_silent;
-  target.has_timed_out = !is_closed_by_peer && shard.is_silent;
+  const bool has_timed_out = !is_closed_by_peer && shard.is_silent;
+  if (target.stored->may_be_running() != has_timed_out)
+    state_.edit_target(target).set_may_be_running(has_timed_out);
   for (Drive* drive : remove_shard(shard)) detector_.update_availability(*drive);
   if (target.is_known_dead) detector_.handle_process_exit(target);
   drives_.resolve_moved_drives();

@@ -31,15 +31,27 @@ uint32_t estimate_unreported_epoch(uint32_t reported_epoch, uint64_t generation)
 }
 
 // Only missed drives may have the groups of an earlier generation, so each generation has its own range of
-// ids. The random `epoch_margin` selects the start in its first half, because a missed recovery may share
-// that range.
-uint32_t skip_group_ids(uint32_t last_group_id, uint64_t generation, uint32_t epoch_margin) {
+// ids.
+uint32_t skip_group_ids(uint32_t last_group_id, uint64_t generation) {
   constexpr uint32_t kMaxGeneration = UINT32_MAX / kGroupIdsPerGeneration / 2;
   const uint32_t range_index =
       std::max((last_group_id + kGroupIdsPerGeneration / 4) / kGroupIdsPerGeneration + 1,
                static_cast<uint32_t>(std::min<uint64_t>(generation, kMaxGeneration)));
-  return range_index * kGroupIdsPerGeneration +
-         (epoch_margin - kMinEpochMargin) * (kGroupIdsPerGeneration / 2 / kMaxExtraEpochMargin);
+  return range_index * kGroupIdsPerGeneration;
+}
+
+// A recovery on the missed drives may share the generation. Each listed drive owns a part of the first half
+// of its range, and a recovery starts in the first half of the part of a drive that has reported.
+uint32_t choose_group_id_offset(const RecoveryEvidence& evidence, Random& random) {
+  std::vector<bool> report_flags = evidence.list_report_flags();
+  if (std::ranges::count(report_flags, true) == 0) report_flags = {true};
+  std::vector<uint32_t> indexes;
+  for (uint32_t index = 0; index < report_flags.size(); ++index) {
+    if (report_flags[index]) indexes.push_back(index);
+  }
+  const uint32_t part_size = kGroupIdsPerGeneration / 2 / report_flags.size();
+  const uint32_t part_index = indexes[random.draw_below(indexes.size())];
+  return part_index * part_size + random.draw_below(part_size / 2 + 1);
 }
 
 // A merge that was interrupted may not have supplied what these replicas lack.
@@ -98,8 +110,8 @@ class MetadataBuilder {
       restore_unknown_tails(group);
       cluster_.set_last_group_id(std::max(cluster_.last_group_id(), id));
     }
-    cluster_.set_last_group_id(
-        skip_group_ids(cluster_.last_group_id(), base >> kGenerationShift, epoch_margin));
+    cluster_.set_last_group_id(skip_group_ids(cluster_.last_group_id(), base >> kGenerationShift) +
+                               choose_group_id_offset(evidence, random));
     cluster_.set_revision(base);
     // A recovery on the missed drives may have had the same base.
     cluster_.set_last_volume_id(base + random.draw_below(kMinCounterMargin / 2));
@@ -368,7 +380,9 @@ class MetadataBuilder {
 
   void store_missed_drives(const RecoveryEvidence& evidence) {
     cluster_.clear_missed_targets();
-    if (std::ranges::none_of(groups_, [](const auto& entry) { return entry.second.is_unproven(); })) return;
+    if (evidence.are_all_writes_reported() &&
+        std::ranges::none_of(groups_, [](const auto& entry) { return entry.second.is_unproven(); }))
+      return;
     std::map<uint32_t, std::string> target_names;  // By drive checksum.
     for (const pb::ListedTarget& target : evidence.get_missed_targets()) {
       for (const uint32_t checksum : target.drive_checksums()) target_names.emplace(checksum, target.name());

@@ -171,6 +171,15 @@ void RecoveryEvidence::choose_history(const ShardInventories& shards) {
   if (!history_holders_.empty()) history_id_ = history_holders_.begin()->first;
 }
 
+std::vector<bool> RecoveryEvidence::list_report_flags() const {
+  std::vector<bool> flags;
+  for (const pb::ListedTarget& target : target_list_.targets()) {
+    for (const uint32_t checksum : target.drive_checksums())
+      flags.push_back(!missed_drive_checksums_.contains(checksum));
+  }
+  return flags;
+}
+
 Status RecoveryEvidence::check_single_history() const {
   if (history_holders_.size() < 2) return {};
   return make_error(ErrorCode::kBusy,

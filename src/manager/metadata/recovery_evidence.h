@@ -5,6 +5,7 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <vector>
 
 #include "io/network.h"
 #include "manager/state/target.h"
@@ -28,6 +29,8 @@ class RecoveryEvidence {
 
   // The drives of the cluster that nobody has reported, by their last target.
   const auto& get_missed_targets() const { return missed_targets_; }
+  // For each drive of the newest target list: whether it has reported.
+  std::vector<bool> list_report_flags() const;
   // Whether no later epoch can have acknowledged a write or a volume change, or returned an unmirrored
   // write. `record` is the newest that was reported.
   bool is_proven(const pb::GroupRecord& record) const;

@@ -176,6 +176,24 @@ TimePoint get_contact_time(const Target* target) {
   return shard == nullptr ? TimePoint::min() : shard->last_contact_time;
 }
 
+// Removes as many as the others need to stay a majority, unless fewer than kMinVoterCount would remain.
+void remove_stopping_voters(const ClusterState& state, std::vector<std::string_view>& names) {
+  std::vector<std::string_view> stopping_names;
+  size_t running_count = 0;
+  for (const auto& [name, target] : state.targets) {
+    if (!std::ranges::binary_search(names, name)) continue;
+    if (is_stopping(target)) {
+      stopping_names.push_back(name);
+    } else if (can_vote(&target)) {
+      ++running_count;
+    }
+  }
+  if (2 * running_count <= kMinVoterCount || names.size() - stopping_names.size() >= 2 * running_count)
+    return;
+  for (; names.size() >= 2 * running_count; stopping_names.pop_back())
+    std::erase(names, stopping_names.back());
+}
+
 std::set<std::string> list_absent_voters(const ClusterState& state) {
   std::set<std::string> names(state.voters->names().begin(), state.voters->names().end());
   names.insert(state.voters->next_names().begin(), state.voters->next_names().end());
@@ -256,6 +274,7 @@ void RevisionQuorum::update_voters() {
       if (next_names.size() > kMinVoterCount) std::erase(next_names, name);
     }
   }
+  if (state_.quorum.has_majority && !state_.is_starting) remove_stopping_voters(state_, next_names);
   if (next_names.empty() || std::ranges::equal(next_names, names)) return;
   mark_coverage("manager_voter_change");
   pb::StoredVoters& voters = state_.edit_voters();
@@ -285,6 +304,16 @@ void RevisionQuorum::handle_update_result(Shard& shard, const pb::TargetUpdateRe
   const bool is_first_vote = std::exchange(shard.vote.stored_revision, result.stored_revision()) == 0;
   if (is_first_vote || state_.quorum.confirmed_revision < state_.quorum.required_revision)
     state_.request_round();
+}
+
+bool RevisionQuorum::is_stopping_voter_leaving() const {
+  const VoterNames& next_names = state_.voters->next_names();
+  const auto is_leaving = [&](const Target* target) {
+    return target != nullptr && is_stopping(*target) &&
+           std::ranges::count(next_names, target->get_name()) == 0;
+  };
+  return state_.quorum.has_majority && !next_names.empty() &&
+         count_voters(state_, state_.voters->names(), is_leaving) > 0;
 }
 
 Status RevisionQuorum::check_verification() const {

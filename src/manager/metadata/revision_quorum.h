@@ -26,6 +26,8 @@ class RevisionQuorum {
   void request_votes();
   void handle_update_result(Shard& shard, const pb::TargetUpdateResult& result);
 
+  // M3. The change of the voters may need the votes of the targets that are about to stop.
+  bool is_stopping_voter_leaving() const;
   // Both fail with the cause and the remedy.
   Status check_verification() const;
   Status check_majority() const;

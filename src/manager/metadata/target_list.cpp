@@ -42,7 +42,7 @@ pb::TargetList make_target_list(const ClusterState& state) {
   }
   *list.mutable_unknown_volume_ids() = state.cluster->unknown_volume_ids();
   list.set_is_incomplete(state.cluster->has_unknown_drives());
-  bool awaits_missed_drives = false;
+  bool awaits_missed_drives = state.cluster->may_lack_volumes();
   for (const auto& [id, group] : state.groups) {
     const pb::RequiredProof proof = get_required_proof(group);
     // A replica votes without knowing that an unrecorded epoch has evicted it, so a recovery needs all

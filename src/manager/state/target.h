@@ -15,6 +15,8 @@ namespace twinblock::manager {
 
 enum class SessionId : uint64_t {};
 
+constexpr uint32_t kFirstSealingProtocolVersion = 2;
+
 struct Drive;
 struct Target;
 
@@ -59,6 +61,15 @@ struct Shard {
   std::string encoded_volumes;  // Further fields of `update`.
 };
 
+// See health/diverged_shards.h.
+struct DivergedShard {
+  std::string target_name;
+  uint32_t index = 0;
+  uint64_t incarnation = 0;
+  std::set<std::string> drive_paths{};
+  std::set<uint32_t> group_ids{};
+};
+
 // Counts failures that follow each other closely, for exponential backoff.
 struct FailureHistory {
   uint32_t count = 0;
@@ -73,7 +84,6 @@ struct Target {
   std::map<std::string, Drive*> drives;
   // Whether its last session ended with a reset, which is evidence about the target and not the manager.
   bool is_known_dead = false;
-  bool has_timed_out = false;  // Its last session has ended by silence, so the process may still run.
   // The incarnation that the loaded metadata had for its drives, if another one has registered them.
   std::optional<uint64_t> replaced_incarnation;
   TimePoint registration_time;

@@ -5,6 +5,7 @@
 #include "manager/metadata/revision_quorum.h"
 #include "manager/status/cluster_metrics.h"
 #include "manager/status/damage_status.h"
+#include "manager/status/divergence_status.h"
 #include "manager/status/manager_problems.h"
 #include "manager/status/node_problems.h"
 #include "manager/status/target_status.h"
@@ -59,6 +60,7 @@ pb::ClusterStatus StatusService::build_status_header() const {
 
 pb::ClusterStatus StatusService::inspect_cluster(ProblemList& problems) {
   pb::ClusterStatus status = build_status_header();
+  status.set_history_id(state_.cluster->history_id());
   status.set_volume_count(state_.volumes.size());
   status.set_group_count(state_.groups.size());
   status.set_node_count(state_.nodes.size());
@@ -74,6 +76,7 @@ pb::ClusterStatus StatusService::inspect_cluster(ProblemList& problems) {
   add_groups(state_, rebuild_, status, problems);
   add_targets(state_, observations_, status, problems);
   add_damage_problems(state_, problems);
+  add_divergence_problems(state_, problems);
   if (is_cluster_stopped(state_, status)) {
     status.set_health(get_health_name(Health::kUnavailable));
     // The commands of the waits give up targets that only need a restart.

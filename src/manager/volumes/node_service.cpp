@@ -1,6 +1,7 @@
 #include "manager/volumes/node_service.h"
 
 #include "base/simulation_hooks.h"
+#include "manager/health/diverged_shards.h"
 #include "manager/volumes/reservation.h"
 #include "protocol/control_channel.h"
 #include "protocol/write_access.h"
@@ -142,6 +143,8 @@ Result<NodeService::AttachAttempt> NodeService::try_attach(SessionId session_id,
                       volume.get_name());
   }
   TWINBLOCK_RETURN_IF_ERROR(check_expected_attachment(volume, request));
+  if (request.resume_kind() == pb::RESUME_KIND_NONE)
+    TWINBLOCK_RETURN_IF_ERROR(check_no_unknown_branch(volume));
   const AttachmentId preempted_id = find_last_preempted_id(volume, request);
   if (request.has_last_preemptible_attachment_id() &&
       preempted_id >
@@ -309,6 +312,10 @@ Task<Result<pb::ControlMessage>> NodeService::detach_volume(SessionId session_id
     co_return pb::ControlMessage();
   }
   const auto attachment = find_own_attachment(session_id, request.attachment_id());
+  // The node repeats only this error, and a metadata recovery may restore the attachment.
+  if (attachment.get_code() == ErrorCode::kNotFound)
+    co_return make_error(ErrorCode::kUnavailable, "{}, or the metadata is lost",
+                         attachment.get_status().get_message());
   if (!attachment.is_ok()) co_return attachment.get_status();
   Volume* volume = *attachment != nullptr ? (*attachment)->volume : state_.find_volume(request.volume_id());
   if (*attachment != nullptr) registry_.remove_attachment(**attachment);

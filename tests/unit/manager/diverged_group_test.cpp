@@ -35,8 +35,15 @@ class DivergedGroupTest : public RecoveryFixture {
     ASSERT_TRUE(complete_copies(120s));
   }
   std::string get_refusal_after_return(const std::vector<StubTarget*>& absent_targets) {
+    std::map<const StubTarget*, uint64_t> revisions;
+    for (const StubTarget* target : absent_targets) revisions[target] = target->metadata_revision;
     start_targets(absent_targets);
-    EXPECT_FALSE(managers[0].manager->is_leader());
+    EXPECT_TRUE(managers[0].manager->is_leader());
+    EXPECT_GT(
+        std::ranges::count(get_status().problems(), pb::PROBLEM_CAUSE_DRIVE_DIVERGED, &pb::Problem::cause),
+        0);
+    // The leader has sent them nothing.
+    for (const auto& [target, revision] : revisions) EXPECT_EQ(target->metadata_revision, revision);
     for (const StubTarget& target : targets) EXPECT_GT(target.count_replicas(), 0) << target.name;
     return std::string(run_admin("recover_metadata {}").get_status().get_message());
   }
@@ -55,6 +62,40 @@ TEST_P(OperatorDecisionTest, HigherEpochsDoNotReplaceLaterWritesOnTheMissedDrive
   ASSERT_TRUE(complete_copies());
   ASSERT_LT(get_group().epoch(), epoch);
   EXPECT_THAT(get_refusal_after_return(outdated_targets), HasSubstr("was salvaged or accepted"));
+
+  // The outdated volume cannot be attached, even after those drives have left again.
+  for (StubTarget* target : outdated_targets) target->crash();
+  crash_manager(0);
+  start_manager_process(0);
+  simulation.run_for(10s);
+  StubNode& node = add_node("a");
+  EXPECT_THAT(attach(node, "READ_ONLY").get_status().get_message(),
+              HasSubstr("later writes on diverged drives"));
+  expect_admin("confirm_metadata {}");
+  EXPECT_TRUE(attach(node, "READ_ONLY").is_ok());
+}
+
+TEST_P(OperatorDecisionTest, ClusterServesBesideDivergedDrives) {
+  continue_on_outdated_targets(GetParam());
+  start_targets(current_targets);
+  EXPECT_EQ(get_status().health(), "ok");
+  EXPECT_TRUE(attach(add_node("a"), "EXCLUSIVE").is_ok());
+  crash_manager(0);
+  start_manager_process(0);
+  simulation.run_for(10s);
+  EXPECT_OK(run_admin("create_volume { name: 'other' size_bytes: 1048576 copy_count: 2 }").get_status());
+}
+
+TEST_P(OperatorDecisionTest, RecoveryWithoutTheOtherSideKeepsTheDivergedDrives) {
+  continue_on_outdated_targets(GetParam());
+  start_targets(current_targets);
+  for (StubTarget* target : outdated_targets) target->crash();
+  simulation.run_for(10s);
+  expect_admin(fmt::format("expected_target_set_id: {} recover_metadata {{ allow_missing_targets: true }}",
+                           get_status().target_set_id()));
+  ASSERT_TRUE(complete_copies());
+  EXPECT_THAT(describe_replicas(),
+              testing::UnorderedElementsAre(current_targets[0]->name, current_targets[1]->name));
 }
 
 TEST_P(OperatorDecisionTest, RunningLeaderKeepsTheDataOfMissedDrives) {
@@ -83,12 +124,34 @@ TEST_F(DivergedGroupTest, NodeFenceFailsWhileMissedTargetsMayServeAnUnknownVolum
   expect_admin("fence_whole_node { name: 'a' }");
 }
 
+TEST_F(DivergedGroupTest, SecondRecoveryStillLacksTheMissedTargets) {
+  recover_on(current_targets);
+  crash_manager(0);
+  force_recovery({});
+  EXPECT_THAT(run_admin("stop_cluster {}").get_status().get_message(), HasSubstr("may serve others"));
+}
+
 TEST_F(DivergedGroupTest, TwoRecoveriesIssueDifferentVolumeIds) {
   recover_on(current_targets);
   const uint64_t volume_id = create_volume("a").volume().volume_id();
   stop_all_processes();
   recover_on(outdated_targets);
   EXPECT_NE(create_volume("b").volume().volume_id(), volume_id);
+}
+
+TEST_F(DivergedGroupTest, RecoveryIssuesGroupIdsFromThePartOfAReportingDrive) {
+  constexpr uint32_t kGenerationSize = 1 << 20;
+  const pb::TargetList target_list = second->target_list;
+  for (int count = 0; count < 10; ++count) {
+    for (StubTarget* target : current_targets) target->target_list = target_list;
+    recover_on(current_targets);
+    const uint32_t group_id = create_volume(fmt::format("volume-{}", count)).volume().extents(0).group_ids(0);
+    const size_t part_index = group_id % kGenerationSize / (kGenerationSize / 2 / targets.size());
+    // Placement can also reuse the first group.
+    EXPECT_TRUE(group_id == 1 || std::ranges::count(current_targets, &targets.at(part_index)) == 1)
+        << group_id;
+    stop_all_processes();
+  }
 }
 
 TEST_F(DivergedGroupTest, TwoGroupsWithOneIdAreNotMerged) {
@@ -98,7 +161,7 @@ TEST_F(DivergedGroupTest, TwoGroupsWithOneIdAreNotMerged) {
   recover_on(outdated_targets);
   const uint32_t other_id = create_volume("b").volume().extents(0).group_ids(0);
   stop_all_processes();
-  // The random offsets of the two recoveries are rarely equal.
+  // Recoveries with different target lists can choose the same offset.
   for (StubTarget* target : outdated_targets) {
     auto& replicas = target->drives[0].replicas;
     pb::ReplicaReport& replica = replicas[group_id] = replicas.extract(other_id).mapped();

@@ -30,10 +30,11 @@ TEST_F(EmptyMetadataTest, AttachedNodeMakesTheClusterUnavailable) {
   expect_admin("list_volumes {}");
 }
 
-TEST_F(EmptyMetadataTest, StopFailsWithoutAnyDrive) {
+TEST_F(EmptyMetadataTest, StopAndRevocationFailWithoutAnyDrive) {
   start();
   restart_without_metadata_or_targets();
-  EXPECT_EQ(run_admin("stop_cluster {}").get_code(), ErrorCode::kUnavailable);
+  for (const char* command : {"stop_cluster {}", "revoke_credential { certificate_serial: 12345 }"})
+    EXPECT_EQ(run_admin(command).get_code(), ErrorCode::kUnavailable) << command;
 }
 
 }  // namespace

@@ -488,6 +488,21 @@ TEST_F(FailoverTest, SalvageIsRefusedAfterTheSessionOfTheCompleteCopyHasTimedOut
   EXPECT_THAT(status.get_message(), testing::HasSubstr(second->name));
 }
 
+TEST_F(FailoverTest, NewLeaderRefusesASalvageWhileTheCompleteCopyIsSilent) {
+  start(5);
+  crash_target(*first);
+  get_process(*second).pause();
+  start_target(*first);
+  simulation.run_for(3s);
+  crash_manager(0);
+  start_manager_process(0);
+  simulation.run_for(60s);
+  set_copies_completing(true);
+  const Status status = run_admin("salvage_volume { name: 'v' }").get_status();
+  EXPECT_EQ(status.get_code(), ErrorCode::kBusy);
+  EXPECT_THAT(status.get_message(), testing::HasSubstr(second->name));
+}
+
 TEST_F(FailoverTest, SalvageNamesTheVolumesWhoseLostRangesAnEarlierLeaderHad) {
   start(5);
   crash_target(*first);

@@ -1,0 +1,57 @@
+#include "unit/manager/manager_fixture.h"
+
+namespace twinblock::manager {
+namespace {
+
+using PreparedStopTest = MirrorFixture;
+
+TEST_F(PreparedStopTest, HalfOfTheTargetsLeaveAMajority) {
+  start();
+  StubTarget& spare = *std::ranges::find(targets, 0, &StubTarget::count_replicas);
+  expect_admin(
+      fmt::format("change_target {{ target_name: '{}' additional_target_names: '{}' action: "
+                  "TARGET_ACTION_PREPARE_STOP }}",
+                  first->name, spare.name));
+  for (StubTarget* target : {first, &spare}) target->crash();
+  crash_manager(0);
+  start_manager_process(0);
+  simulation.run_for(15s);
+  EXPECT_EQ(get_status().health(), "degraded");
+  ASSERT_TRUE(attach(add_node("a"), "EXCLUSIVE").is_ok());
+  expect_admin("fence_node { volume_name: 'v' node_name: 'a' }");
+
+  // Both vote again after their return.
+  for (StubTarget* target : {first, &spare}) target->start();
+  ASSERT_TRUE(complete_copies());
+  simulation.run_for(15s);
+  for (StubTarget* target : {first, &spare}) target->crash();
+  EXPECT_TRUE(wait_for_health("unavailable"));
+}
+
+TEST_F(PreparedStopTest, ClusterStopSealsTheTargetsThatReturnFromAPartition) {
+  start(5);
+  for (StubTarget& target : targets) {
+    if (&target != first) simulation.get_fabric().partition(get_process(target), managers[0].process);
+  }
+  simulation.run_for(30s);
+  const uint32_t epoch = get_group().epoch();
+  expect_admin("stop_cluster {}");
+  simulation.get_fabric().heal();
+  EXPECT_FALSE(complete_copies());
+  EXPECT_EQ(get_group().epoch(), epoch);
+  for (const StubTarget& target : targets) EXPECT_EQ(get_target_state(target.name), "stopped");
+}
+
+TEST_F(PreparedStopTest, DriveThatIsAddedToAStoppingTargetGetsNoReplica) {
+  start();
+  EXPECT_OK(change_target(first->name, "PREPARE_STOP").get_status());
+  first->drives.push_back({.uuid = "added", .capacity_bytes = drive_bytes});
+  first->register_again();
+  simulation.run_for(15s);
+  for (int index = 0; index < 8; ++index) create_volume(fmt::format("volume-{}", index));
+  EXPECT_THAT(first->drives.back().replicas, testing::IsEmpty());
+  EXPECT_EQ(get_target_state(first->name), "stopping");
+}
+
+}  // namespace
+}  // namespace twinblock::manager
