@@ -11,7 +11,8 @@ health was `ok`, and the node kept writing.
 on the metadata fail. Both commands and `credential revoke` also fail while no drive has registered.
 
 With a blank target and no node, the manager's state equals that of a new cluster. The cluster directory lists the issued credentials, so
-the three commands fail if the metadata has never had a volume and lacks one of those targets.
+the stop and the fence fail if the metadata has never had a volume and lacks one of those targets. The same check for a revocation was
+withdrawn, because it failed a valid one during a deployment.
 
 **Tests.** `tests/unit/manager/empty_metadata_test.cpp` and `tests/cluster/test_lost_metadata_guards.py`.
 

@@ -37,9 +37,9 @@ def test_format_is_permitted_for_a_removed_drive_with_old_replicas(start_cluster
     assert format_drive(cluster, removed_id).returncode == 0
 
 
-def test_stop_fence_and_revocation_name_the_unknown_targets(start_cluster):
+def test_stop_and_node_fence_name_the_unknown_targets(start_cluster):
     cluster, mirror_ids = restart_with_blank_targets(start_cluster)
-    for command in (["cluster", "stop"], ["node", "fence", "writer"], ["credential", "revoke", "12345"]):
+    for command in (["cluster", "stop"], ["node", "fence", "writer"]):
         assert_refused(cluster.run(*command, check=False), ", ".join(sorted(mirror_ids)))
 
 

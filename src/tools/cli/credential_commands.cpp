@@ -14,7 +14,6 @@
 #include "server/transport/revocation_list.h"
 #include "tools/cli/cluster_status.h"
 #include "tools/cli/output.h"
-#include "tools/cli/unknown_targets.h"
 #include "tools/local_cluster/provisioning.h"
 
 namespace twinblock {
@@ -191,7 +190,6 @@ Status revoke_credentials(const CredentialOptions& options, const GlobalOptions&
     const std::string& directory = (*session)->get_config().local_directory;
     if (!directory.empty()) TWINBLOCK_RETURN_IF_ERROR(record_revocations(directory, {serial}));
   }
-  TWINBLOCK_RETURN_IF_ERROR(check_no_unknown_target(**session));
   const Result<std::string> remark = describe_disconnected_targets(**session);
   if (!remark.is_ok()) return remark.get_status();
   print_message(global, fmt::format("revoked serial {}{}", fmt::join(*serials, ", "), *remark));
