@@ -44,9 +44,12 @@ class Inspection {
     const StoreStatistics statistics = (*store)->get_statistics();
     const Result<DriveRecords> records = decode_records((*store)->get_records());
     if (!records.is_ok()) co_return DriveImage();
-    DriveImage image{true, statistics.commit_sequence, records->highest_metadata_revision.number,
+    DriveImage image{true,
+                     statistics.commit_sequence,
+                     records->highest_metadata_revision.number,
                      statistics.discarded_record_count,
-                     manager::get_history_id(records->highest_metadata_revision.term_id)};
+                     manager::get_history_id(records->highest_metadata_revision.term_id),
+                     statistics.has_found_watermark};
     for (const StoredReplica& replica : records->replicas)
       image.installed_epochs[GroupId{replica.report.group_id()}] = Epoch{replica.report.installed_epoch()};
     RunBuffer content;

@@ -206,7 +206,7 @@ void LossOracle::inspect_group(const pb::GroupRecord& record) {
     const bool was_repaired = repaired_blocks_.erase(block) > 0;
     if (!version) {
       // A later epoch can take the proof away, but cannot restore a block that was marked as lost.
-      if (is_new || !entry->second.empty()) entry->second = find_map_repair_sources(record, block);
+      if (is_new || !entry->second.empty()) entry->second = find_map_repair_sources(block);
       continue;
     }
     if (is_new || was_repaired || may_have_undetected_damage(record, block, *version))

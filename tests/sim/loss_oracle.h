@@ -81,7 +81,7 @@ class LossOracle {
 
   SalvageSources find_salvage_sources(GroupId group_id);
   std::set<std::string> list_drive_uuids(const SalvageSources& sources);
-  std::set<std::string> find_map_repair_sources(const pb::GroupRecord& record, const BlockRange& block);
+  std::set<std::string> find_map_repair_sources(const BlockRange& block);
   bool can_salvage(const SalvageSources& sources, const BlockRange& block);
   void record_group_loss(GroupId group_id, const SalvageSources& sources);
   bool may_be_lost_in_salvage(const BlockRange& block) const;

@@ -4,7 +4,6 @@
 
 #include "protocol/group_record.h"
 #include "sim/loss_oracle.h"
-#include "target/recovery/replica_context.h"
 
 namespace twinblock::sim {
 namespace {
@@ -68,15 +67,10 @@ bool LossOracle::can_salvage(const SalvageSources& sources, const BlockRange& bl
     const DriveImage& image = damage_.get_image(*disk);
     return image.find_version(block) && !image.runs.at(block).has_flag(kRunUnsettled);
   };
-  // R5: a resend from an earlier epoch may have replaced a higher version that a rejoin had made suspect.
-  const auto is_pending_original = [&](const BlockRun& run) {
-    return get_creation_epoch(run.version) == Epoch{run.applied_epoch} &&
-           damage_.is_write_pending(block, run);
-  };
   return std::ranges::any_of(sources.former_disks, [&](const auto& entry) {
     const DriveImage& image = damage_.get_image(*entry.first);
     return image.is_intact(block) && image.find_version(block) == highest_version &&
-           (is_intact_and_settled(image, block) || is_pending_original(image.runs.at(block))) &&
+           (is_intact_and_settled(image, block) || damage_.is_write_pending(block, image.runs.at(block))) &&
            std::ranges::all_of(entry.second, shows_received_writes);
   });
 }
@@ -93,13 +87,9 @@ std::set<std::string> LossOracle::list_drive_uuids(const SalvageSources& sources
 }
 
 // R10: the drives that restore `block` if its map page is damaged. Empty if they cannot prove it current.
-std::set<std::string> LossOracle::find_map_repair_sources(const pb::GroupRecord& record,
-                                                          const BlockRange& block) {
+std::set<std::string> LossOracle::find_map_repair_sources(const BlockRange& block) {
   const SalvageSources sources = find_salvage_sources(block.segment.group_id);
-  // A known issue: a merge of several replicas can mark the blocks as lost without a map repair.
-  const bool is_lost_in_merge =
-      record.phase() == pb::GROUP_PHASE_MERGING && std::ranges::count_if(record.replicas(), is_in_sync) > 1;
-  if (is_lost_in_merge || sources.former_disks.empty() || !can_salvage(sources, block)) return {};
+  if (sources.former_disks.empty() || !can_salvage(sources, block)) return {};
   context_.count_event("check.R10");
   return list_drive_uuids(sources);
 }
@@ -116,8 +106,8 @@ void LossOracle::record_group_loss(GroupId group_id, const SalvageSources& sourc
       return is_in_sync(replica) && replica.has_damaged_map() &&
              damage_.was_map_corrupted(replica.drive_uuid(), block);
     };
-    const bool is_suspect = std::ranges::any_of(record.replicas(), has_lost_map_page) &&
-                            find_map_repair_sources(record, block).empty();
+    const bool is_suspect =
+        std::ranges::any_of(record.replicas(), has_lost_map_page) && find_map_repair_sources(block).empty();
     if (is_suspect) groups_without_history_.insert(group_id);
     may_be_lost = may_be_lost || is_suspect || !can_salvage(sources, block);
   }
