@@ -30,9 +30,10 @@ clones every copy. The opposite choice is small: remove the merge of all members
 
 If the former replica of the second row is reachable during the merge, and no fence has followed its write, the members adopt that write (R11).
 
-The table does not cover one restored mirror beside another whose last commit is corrupt, both without a witness. That also returns old data (R7).
-Since the watermark, no plain power loss leaves this state, so a wait there would keep both promises.
-`test_restored_mirror_beside_a_corrupt_last_commit_returns_no_old_data` is its expected failure.
+If it returns later, the members have already served the old data, so adopting the write then would not close the row. A wait for every
+absent former replica would make each power loss after the replacement of a dead target need an operator.
+
+One restored mirror beside another whose last commit is corrupt equals a power loss only [without a watermark](restored-mirror-disproved-a-corrupt-write.md).
 
 ## What separates the other cases
 
