@@ -16,8 +16,9 @@ The close waits for the cancellations, and fails if no manager answers. An attac
 session has ended is fenced after 8 s of silence, unless it resumes another.
 
 A later leader cannot know whether the reply arrived, so it asks the replicas. An exclusive attach now succeeds only once the node has
-contacted every replica, or has confirmed the receipt to the manager. If the node is silent for 8 s, no epoch of the volume has changed since the
-attach, and a replica has never seen the attachment, it is fenced. A confirmation to the manager alone was rejected: its reply can be lost too.
+contacted every replica, or has confirmed the receipt to the manager. If the node is silent for 8 s, and a replica that has run as a member ever since the
+attach has never seen the attachment, it is fenced. At first any change of an epoch disabled that; the attachment now stores the incarnations and join epochs of up to eight replicas.
+A confirmation to the manager alone was rejected: its reply can be lost too.
 
 ## Test
 
@@ -27,4 +28,11 @@ attach, and a replica has never seen the attachment, it is fenced. A confirmatio
 ## Cost
 
 Such a close takes up to the attach timeout. An attach that takes over 4 s, or reaches not every replica, needs a second manager call.
-The attachment still remains if an epoch changes within those 8 s, or if the reply to that second call is the one that is lost.
+
+## Not fixed
+
+The attachment remains if the reply to that second call is lost, and the node closes before a manager returns (`KnownIssueOfLostAttachReply`). The manager and the
+replicas then see the same as if the reply had arrived and the node were cut off, in which case F2 keeps the attachment for any time. A wait therefore has no end, and
+a further confirmation only moves the last message. The node is the only process that knows, and its close reports the error. The next attach removes the attachment.
+
+It also remains if all stored replicas restart or leave within those 8 s, because a replica keeps its contacts only in memory.

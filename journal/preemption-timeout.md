@@ -27,8 +27,13 @@ up to 20 s, and a longer stall is followed by the fence. The error says so. The 
 that has decided and is still committing, and no store can withdraw a commit at a deadline. An error at the timeout is wrong in the second
 history, and a wait has no bound in the first. A further round trip only moves the last message.
 
-A fence that the targets refuse after a deadline, and that the manager then undoes, would serve. It was not built: a fence would depend on
-clocks (G6), and every other command that has seen the revocation would have to be undone with it.
+A fence that the targets refuse after a deadline, and that the manager then undoes, does not serve either, and was not built. Whatever the protocol, take the
+node's last message before the fence becomes irrevocable at a target, and cut the node off after it. In one history that message is lost, and the holder stays. In the
+other it arrives, and the holder is fenced although the attach cannot succeed. The node has the same records in both, so at a deadline it can only report an unknown
+outcome, as it does. With deadlines at the targets, one replica can also accept the fence and its mirror refuse it. An undo would then revive a holder that has been
+told of its fence, and a completion fences it after the error.
+
+So a bounded call and a certain outcome exclude each other. The extra wait makes the outcome certain for every stall below 20 s.
 
 ## Test
 

@@ -28,6 +28,7 @@ constexpr Duration kEvictionRequestLifetime = 1s;
 constexpr size_t kMinMassSilenceCount = 3;
 // Above the number of attachments that a volume can have.
 constexpr int kMaxFormerNodeCount = 2048;
+constexpr size_t kMaxContactReplicaCount = 8;
 
 bool has_overloaded_replica(const Group* group) {
   return std::ranges::any_of(group->assignments, [](const ReplicaAssignment& assignment) {
@@ -52,12 +53,44 @@ uint64_t get_epoch_sum(const Volume& volume) {
   return sum;
 }
 
-// F2: if its node has received the attachment, it has sent a request to each current replica.
-bool is_receipt_known_to_replicas(const Attachment& attachment) {
+// One for each target is enough, because a node that lacks the attachment has contacted none.
+void record_contact_replicas(const Volume& volume, pb::StoredAttachmentKeys& keys) {
+  keys.set_contact_epoch_sum(get_epoch_sum(volume));
+  std::set<std::string_view> target_names;
+  for (const Group* group : volume.groups) {
+    for (const pb::Replica& replica : group->get_active().replicas()) {
+      if (target_names.size() == kMaxContactReplicaCount) return;
+      if (!is_in_sync(replica) || !target_names.insert(replica.target_name()).second) continue;
+      pb::ReplicaMembership& membership = *keys.add_contact_replicas();
+      membership.set_group_id(to_integer(group->get_id()));
+      membership.set_incarnation(replica.incarnation());
+      membership.set_join_epoch(replica.join_epoch());
+    }
+  }
+}
+
+// F2: if its node has received the attachment, it has sent a request to each replica that has been a member
+// ever since the attach. Returns those that are known.
+std::vector<const ReplicaAssignment*> list_contact_replicas(const Attachment& attachment) {
   const Volume& volume = *attachment.volume;
-  const uint64_t sum =
-      volume.stored->attachment_keys(volume.get_attachment_index(attachment)).contact_epoch_sum();
-  return sum != 0 && sum == get_epoch_sum(volume);
+  const pb::StoredAttachmentKeys& keys =
+      volume.stored->attachment_keys(volume.get_attachment_index(attachment));
+  if (keys.contact_epoch_sum() == 0) return {};
+  const bool are_epochs_unchanged = keys.contact_epoch_sum() == get_epoch_sum(volume);
+  std::vector<const ReplicaAssignment*> assignments;
+  for (const Group* group : volume.groups) {
+    for (const ReplicaAssignment& assignment : group->assignments) {
+      const auto is_current = [&](const pb::ReplicaMembership& membership) {
+        return GroupId{membership.group_id()} == group->get_id() &&
+               membership.incarnation() == assignment.replica->incarnation() &&
+               membership.join_epoch() == assignment.replica->join_epoch();
+      };
+      if (assignment.replica != nullptr &&
+          (are_epochs_unchanged || std::ranges::any_of(keys.contact_replicas(), is_current)))
+        assignments.push_back(&assignment);
+    }
+  }
+  return assignments;
 }
 
 // Restored metadata can lack the node's attachment, and even all volumes of the group.
@@ -242,7 +275,7 @@ Attachment& AttachmentRegistry::add_attachment(Volume& volume, Node& node, const
   update_access(volume_state.reservation(), record);
   pb::StoredAttachmentKeys& keys = *state_.edit_volume(volume).add_attachment_keys();
   keys.set_attach_key(request.idempotency_key());
-  if (request.node_contacts_replicas()) keys.set_contact_epoch_sum(get_epoch_sum(volume));
+  if (request.node_contacts_replicas()) record_contact_replicas(volume, keys);
   state_.publish_volume(volume);
   outbox_.notify_attachment_count(volume);
   Attachment& attachment = state_.index_attachment(volume, record);
@@ -367,10 +400,13 @@ void AttachmentRegistry::handle_update_result(const Shard& shard, const pb::Targ
     // An earlier release does not identify the query that it answers.
     answered_query_times_[shard.id] = outbox_.get_sent_batch_time();
   }
+  const auto is_on_shard = [&](const ReplicaAssignment* assignment) {
+    return assignment->is_running() && assignment->drive->shard == &shard;
+  };
   for (const uint64_t id : result.unused_attachment_ids()) {
     const auto entry = unused_report_times_.find(AttachmentId{id});
     if (entry != unused_report_times_.end() &&
-        list_running_shards(*state_.attachments.at(entry->first).volume).contains(shard.id))
+        std::ranges::any_of(list_contact_replicas(state_.attachments.at(entry->first)), is_on_shard))
       entry->second = std::max(entry->second, answered_query_times_[shard.id]);
   }
   for (const pb::AttachmentAge& silence : result.attachment_silences()) {
@@ -445,7 +481,7 @@ void AttachmentRegistry::update_abandoned_attachments() {
 void AttachmentRegistry::mark_unused_attachments() {
   std::erase_if(unused_report_times_, [&](const auto& entry) {
     Attachment& attachment = state_.attachments.at(entry.first);
-    if (!is_receipt_known_to_replicas(attachment)) return true;
+    if (list_contact_replicas(attachment).empty()) return true;
     if (!poll_silence(attachment, kAttachmentSilenceLimit, kQueryInterval)) return false;
     if (entry.second < get_last_session_contact(attachment) + kAttachmentSilenceLimit) return true;
     // Until then, the metadata may be a backup that lacks a later epoch or the node's receipt.

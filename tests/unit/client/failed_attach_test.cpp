@@ -20,21 +20,56 @@ TEST_F(KnownIssue, UnansweredPreemptionExceedsAShortTimeout) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(status.has_value()), "has_value");
 }
 
-TEST_F(ClientTest, FailedAttachEndsAfterACrashOfTheManagerAndTheEndOfItsNode) {
+class LostAttachReplyTest : public ClientTest {
+ protected:
+  void fail_attach_and_close_node() {
+    Client& client = attach(pb::ATTACHMENT_MODE_READ_ONLY);
+    ASSERT_EQ(wait_for(start_io(client.volume->detach())), ErrorCode::kOk);
+    client.volume.reset();
+    for (Target& target : targets_) target.process.pause();
+    const PendingStatus& status = start_attach(client, {.volume_name = "data", .attach_timeout = 1s});
+    simulation_.run_for(100ms);
+    manager_.reset();
+    for (Target& target : targets_) target.process.resume();
+    ASSERT_EQ(wait_for(status), ErrorCode::kUnavailable);
+    ASSERT_EQ(wait_for(start_io(client.node->wait_for_cancellations())), ErrorCode::kTimeout);
+    client.node.reset();
+  }
+  int count_attachments_after_restart() {
+    restart_manager();
+    simulation_.run_for(30s);
+    return show_volume().volume().attachments_size();
+  }
+};
+
+TEST_F(LostAttachReplyTest, FailedAttachEndsAfterACrashOfTheManagerAndTheEndOfItsNode) {
+  fail_attach_and_close_node();
+  EXPECT_EQ(count_attachments_after_restart(), 0);
+}
+
+TEST_F(LostAttachReplyTest, FailedAttachEndsAlthoughAReplicaFails) {
+  Target& target = get_replica_target(0);
+  fail_attach_and_close_node();
+  target.shard.reset();
+  EXPECT_EQ(count_attachments_after_restart(), 0);
+}
+
+using KnownIssueOfLostAttachReply = LostAttachReplyTest;
+
+TEST_F(KnownIssueOfLostAttachReply, FailedAttachEndsAlthoughTheReplyToItsReceiptIsLost) {
   Client& client = attach(pb::ATTACHMENT_MODE_READ_ONLY);
   ASSERT_EQ(wait_for(start_io(client.volume->detach())), ErrorCode::kOk);
   client.volume.reset();
-  for (Target& target : targets_) target.process.pause();
-  const PendingStatus& status = start_attach(client, {.volume_name = "data", .attach_timeout = 1s});
-  simulation_.run_for(100ms);
+  for (const Target& target : targets_) fabric_.block_link(client.process, target.process);
+  const PendingStatus& status = start_attach(client, {.volume_name = "data", .attach_timeout = 200ms});
+  simulation_.run_for(50ms);  // The node has the first reply.
+  fabric_.block_link(manager_process_, client.process);
+  simulation_.run_for(100ms);  // The manager has the receipt.
   manager_.reset();
-  for (Target& target : targets_) target.process.resume();
-  ASSERT_EQ(wait_for(status), ErrorCode::kUnavailable);
-  ASSERT_EQ(wait_for(start_io(client.node->wait_for_cancellations())), ErrorCode::kTimeout);
+  ASSERT_NE(wait_for(status), ErrorCode::kOk);
   client.node.reset();
-  restart_manager();
-  simulation_.run_for(30s);
-  EXPECT_EQ(show_volume().volume().attachments_size(), 0);
+  const int attachment_count = count_attachments_after_restart();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(attachment_count, 0), "attachment_count");
 }
 
 // F2: an idle exclusive attachment that its node has received is never taken for a lost one.
@@ -61,6 +96,12 @@ TEST_F(ReceivedAttachmentTest, SurvivesARestartOfItsReplicas) {
     target.shard.reset();
     start_target(target);
   }
+  expect_survival_of_silence(client);
+}
+
+TEST_F(ReceivedAttachmentTest, SurvivesTheReplacementOfAReplica) {
+  Client& client = attach(pb::ATTACHMENT_MODE_EXCLUSIVE);
+  get_replica_target(0).shard.reset();
   expect_survival_of_silence(client);
 }
 
