@@ -36,7 +36,7 @@ A temporary build at fb018e0 disabled 23 exemptions, and ran 15,000 seeds with `
 | A restored drive beside a damaged `in_sync` copy is withdrawn. | 1569: old data, after both mirrors were restored and one corrupted |
 | G3 skips a volume that a full drive has left unrepaired. | 4475 |
 | A merge without a witness may list an omitted or corrupt write as torn. | 9206 |
-| G5 omits a planned restart of the daemon. | 12838: a read waited 9.7 s for the drain and then for its own timeout, 19.8 s in all. This open bug has no test. |
+| G5 omits a planned restart of the daemon. | 12838: a read waited 9.7 s for the drain and then for its own timeout, 19.8 s in all. That is [fixed](requests-held-by-a-restart.md), and the exemption is narrower. |
 | An overwritten copy need repair nothing. | 1717, with eight damage and crash faults |
 
 No seed needed the others. That does not show that their cases are gone, because many came from one seed in a million. Only two were removed:

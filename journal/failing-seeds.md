@@ -196,7 +196,7 @@ A seed replays only at its commit. The suffix D stands for `--destroy-data`.
 | 2209018596D | 226b61c | healing | Product bug. An automatic salvage proved an unsettled version (1:11) that the evicted replica already held, so `plan_window` stored nothing and `is_salvaged` stayed false. The successor was lost before the serving epoch. The repeated salvage with the confirmed former `in_sync` replica (1:10) treats 1:11 as possibly dropped, and waits for an operator. | fixed; see [the entry](repeated-automatic-salvage.md) |
 | 2215007811 | 226b61c | healing | Product bug. A target that a forced recovery had missed returned after a process crash with one failed drive, so it registered without `has_followed_leader`. `get_remaining_proof` treated that as a reboot, and stored `REQUIRED_PROOF_OPERATOR` for the group on its intact, witnessed drive. | [fixed](missed-drive-beside-failed-drive.md) |
 | 7000112119 | 51a189d | healing | Product limit. A checkpoint page was misread twice during one start, so the drive failed until its next start, and the metadata recovery waited for it. | open, as an unreadable checkpoint sector |
-| 7100083198D | 51a189d | continuity | Probably a product bug. A resent NBD write to an unavailable group failed 10.6 s after its first transmission, although the daemon was paused for 5 s of that. The timeout that resends share seems to count the pause. | open |
+| 7100083198D | 51a189d | continuity | Probably a product bug. A resent NBD write to an unavailable group failed 10.6 s after its first transmission, although the daemon was paused for 5 s of that. The timeout that resends share counted the pause. | [fixed](pause-between-resends.md) |
 | 101978D, 112285D, with ten damage and crash faults | ea169a6 | healing | A needless wait since de7602c. The only witnessed replica of three had a damaged map page that the log had replaced, and the merge waited for `confirm-drives`. | [fixed](damage-of-a-replaced-page.md) |
 | 1551D, 2268D, 5648D, 8040D, without the oracle's exemption for a skipped epoch | 93247a9 | G4 | Mistake of the simulator. The manager had activated an epoch that reached no replica, and both its members were then destroyed, so nothing showed that it had no write. The oracle knew only the epochs on the wire. It now reads the activations from the metadata, and passes 30,000 destructive seeds without the exemption. 8326D, 15313D and 23969D failed alike at bb9ad01, and were not replayed. | exemption removed |
 | 6411D, `--faults last_commit_rot` | 0c0bf5b | healing | Mistake of the simulator. A fault damaged the map page under a torn block, whose version hid that from the damage log. The oracle took the replica for complete, and rejected the documented wait after a power loss of the others. | the damage log now reads the previous content, which also relaxes the checks of lost blocks, pending writes and the excluded case for such a block |

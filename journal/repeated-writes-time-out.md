@@ -12,3 +12,6 @@ other comparisons.
 **Test.** `test_repeated_write_is_one_operation_of_the_iops_limit` and `ResendTest.QueueOfComparisonsThatMakesProgressDoesNotTimeOut`.
 
 **Cost.** A repeated write is still several times slower than the first, and can take more than 10 s.
+
+**Not fixed.** Both ways to end a deep queue have been built. With the timeout, valid writes on a healthy export failed; without it, they succeed late
+(`KnownIssueOfComparisonQueue`). Only a faster comparison would meet both promises, which needs a compare-and-write of a range in the data protocol.

@@ -7,6 +7,7 @@
 #include "base/ids.h"
 #include "base/status.h"
 #include "client/write_options.h"
+#include "io/environment.h"
 #include "io/task.h"
 #include "protocol/node_control.pb.h"
 
@@ -53,6 +54,10 @@ class Attachment {
   virtual void abort_io() = 0;
   // The operations that are waiting for the volume's IOPS or bandwidth limit.
   virtual size_t get_rate_limited_count() const { return 0; }
+  // G5: the time of `environment`, less the pauses of this process.
+  virtual TimePoint get_running_time(Environment& environment) const { return environment.get_time(); }
+  // Completes once a group of the volume has answered a probe, or IO to it would fail at once.
+  virtual Task<> wait_for_group(GroupId /*group_id*/) { co_return; }
 
   virtual Task<Status> read(uint64_t offset_bytes, MutableByteSpan data) = 0;
   // Durable on every replica when it succeeds (G1).

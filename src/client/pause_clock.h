@@ -21,6 +21,11 @@ class PauseClock final : private Runnable {
 
   Environment& get_environment() const { return environment_; }
   Duration get_total_pause() const { return total_pause_; }
+  // A pause that has just ended, and is not in that total yet. A lower bound, so that no timeout is late.
+  Duration get_unobserved_pause(TimePoint now) const {
+    const Duration gap = now - last_tick_time_;
+    return gap > 2 * kTickInterval ? gap - kTickInterval : Duration();
+  }
 
   // An upper bound.
   TimePoint get_next_tick_time() const { return last_tick_time_ + kTickInterval; }
@@ -30,10 +35,10 @@ class PauseClock final : private Runnable {
   // Returns the time, after accounting for a pause that has just ended.
   TimePoint observe_time() {
     const TimePoint now = environment_.get_time();
-    if (const Duration gap = now - last_tick_time_; gap > 2 * kTickInterval) [[unlikely]] {
-      total_pause_ += gap - kTickInterval;  // A lower bound, so that no timeout is late.
+    if (const Duration pause = get_unobserved_pause(now); pause > 0s) [[unlikely]] {
+      total_pause_ += pause;
       last_tick_time_ = now;
-      if (on_pause_) on_pause_(gap);
+      if (on_pause_) on_pause_(pause + kTickInterval);
     }
     return now;
   }

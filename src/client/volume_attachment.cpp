@@ -637,6 +637,14 @@ Task<bool> VolumeAttachment::contact_all_groups(TimePoint deadline) {
   co_return !has_failed;
 }
 
+Task<> VolumeAttachment::wait_for_group(GroupId group_id) {
+  if (is_fenced()) co_return;
+  const ChannelUse channel_use(*this);
+  const IoContext io(io_state_.requester, io_state_.clock, io_state_.clock.observe_time() + 1h);
+  const BlockRange range{.segment = {.group_id = group_id}};
+  std::ignore = co_await start_operation(io, range, get_channel(range).probe_replicas(io, get_volume_id()));
+}
+
 void VolumeAttachment::send_keepalive() {
   if (channels_.empty()) return;
   GroupChannel& channel = *channels_.nth(keepalive_count_++ % channels_.size())->second;

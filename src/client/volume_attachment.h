@@ -35,6 +35,11 @@ class VolumeAttachment final : public Attachment {
   bool is_excluded_by_preemption() const override { return is_preempted() && !access_.can_write; }
   void abort_io() override;
   size_t get_rate_limited_count() const override { return rate_limited_count_; }
+  TimePoint get_running_time(Environment& environment) const override {
+    const TimePoint now = environment.get_time();
+    return now - io_state_.clock.get_total_pause() - io_state_.clock.get_unobserved_pause(now);
+  }
+  Task<> wait_for_group(GroupId group_id) override;
 
   Task<Status> read(uint64_t offset_bytes, MutableByteSpan data) override;
   Task<Status> write(uint64_t offset_bytes, ByteSpan data, WriteOptions options = {}) override;

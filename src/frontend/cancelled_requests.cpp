@@ -20,7 +20,7 @@ CancelledRequests::Attempt::Attempt(CancelledRequests& owner, WriteRecord::Proto
 
 CancelledRequests::Attempt::~Attempt() {
   if (!is_tracked_ || owner_.is_rate_limited_ || owner_.histories_.size() >= kMaxHistoryCount) return;
-  owner_.last_cancellation_time_ = owner_.environment_.get_time();
+  owner_.last_cancellation_time_ = owner_.get_running_time();
   const Duration duration = owner_.last_cancellation_time_ - start_time_;
   owner_.histories_[key_] = {history_.total_duration + duration, duration};
 }

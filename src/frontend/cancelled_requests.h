@@ -34,7 +34,7 @@ class CancelledRequests {
    private:
     CancelledRequests& owner_;
     Key key_;
-    TimePoint start_time_ = owner_.environment_.get_time();
+    TimePoint start_time_ = owner_.get_running_time();
     History history_;
     bool is_tracked_;
   };
@@ -46,6 +46,8 @@ class CancelledRequests {
   void prepare_cancellation() { is_rate_limited_ = attachment_.get_rate_limited_count() > 0; }
 
  private:
+  TimePoint get_running_time() const { return attachment_.get_running_time(environment_); }
+
   Environment& environment_;
   const Attachment& attachment_;
   bool is_rate_limited_ = false;

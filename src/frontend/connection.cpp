@@ -49,6 +49,7 @@ void Connection::restore_session(const pb::ConnectionState& state) {
   if (!session_ || !state.has_session()) return;
   session_->restore_state(state.session());
   aborted_input_bytes_ = state.aborted_input_bytes();
+  held_input_.restore_state(state);
   check_access();
 }
 
@@ -79,6 +80,7 @@ void Connection::reserve_payload(size_t size_bytes, size_t received_bytes) {
 ExportRequest Connection::bind_request(uint64_t tag) {
   ExportRequest request(get_session(), tag);
   if (aborted_input_bytes_ > 0) request.abort_writes();
+  if (!is_draining_) request.set_held_time(held_input_.get_wait_time());
   return request;
 }
 
@@ -104,6 +106,7 @@ size_t Connection::on_receive(ByteSpan bytes) {
     const size_t consumed_bytes = handle_message(bytes.subspan(offset));
     if (consumed_bytes == 0) break;
     offset += consumed_bytes;
+    if (!is_draining_) held_input_.consume_bytes(consumed_bytes);
     aborted_input_bytes_ -= std::min(aborted_input_bytes_, consumed_bytes);
     if (backlog_.is_expiring() && offset == bytes.size() && !is_closed() && stream_->get_unread_bytes() == 0)
       backlog_.record_empty_input(consumed_bytes);
@@ -178,6 +181,15 @@ void Connection::pause_receiving() {
 void Connection::defer_message(ByteSpan message) {
   deferred_input_ += to_text(message);
   if (aborted_input_bytes_ > 0) aborted_deferred_bytes_ = deferred_input_.size();
+}
+
+void Connection::sample_held_input() {
+  if (is_closed()) return;
+  environment_.arm_timer(sample_timer_, environment_.get_time() + HeldRequests::kSampleInterval);
+  if (!session_) return;
+  const TimePoint time = session_->get_export().get_attachment().get_running_time(environment_);
+  held_input_.record_sample(deferred_input_.size() + (is_paused_ ? stream_->get_unread_bytes() : 0),
+                            time - std::exchange(sample_time_, time).value_or(time));
 }
 
 void Connection::close_after_replies() {
@@ -305,7 +317,10 @@ Task<> ConnectionSet::wait_for_closed_connections(const Export& exported) {
 }
 
 void ConnectionSet::begin_drain() {
-  for (const auto& connection : connections_) connection->is_draining_ = true;
+  for (const auto& connection : connections_) {
+    connection->is_draining_ = true;
+    connection->sample_held_input();
+  }
 }
 
 Connection* ConnectionSet::find_busy_connection() const {
@@ -332,6 +347,8 @@ std::vector<SuspendedConnection> ConnectionSet::suspend_connections() {
     if (connection->session_) connection->session_->save_state(*state.mutable_session());
     state.set_aborted_input_bytes(connection->aborted_deferred_bytes_ + connection->aborted_input_bytes_);
     connection->pause_receiving();
+    connection->sample_held_input();
+    connection->held_input_.save_state(state);
     suspended.push_back({std::move(connection->stream_), std::move(state)});
   }
   for (const auto& connection : connections_) connection->close();

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "frontend/export_request.h"
+#include "frontend/held_input.h"
 #include "frontend/input_backlog.h"
 #include "frontend/payload_budget.h"
 #include "frontend/peer_query.h"
@@ -138,6 +139,7 @@ class Connection : public StreamHandler, private ExportSession::Transport {
   bool is_exempt_from_budget() const;
   bool has_capacity() const;
   bool is_idle() const;
+  void sample_held_input();
 
   Environment& environment_;
   ConnectionSet* owner_ = nullptr;
@@ -153,6 +155,10 @@ class Connection : public StreamHandler, private ExportSession::Transport {
   bool is_draining_ = false;
   bool is_disconnected_ = false;
   std::string deferred_input_;
+  HeldInput held_input_;
+  std::optional<TimePoint> sample_time_;  // Of held_input_, in running time.
+  Callback sample_callback_{[this] { sample_held_input(); }};
+  Timer sample_timer_{sample_callback_};
   InputBacklog backlog_{environment_};
   std::optional<ConnectionBudget::Account> account_;  // From ConnectionSet::add on.
   std::optional<PayloadBudget::Reservation> payload_reservation_;

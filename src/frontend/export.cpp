@@ -19,7 +19,7 @@ Export::Export(Environment& environment, std::unique_ptr<Attachment> attachment,
       instance_id_(instance_id),
       reported_size_bytes_(get_size_bytes()),
       writes_(std::move(storage)),
-      gate_(environment) {
+      gate_(environment, *attachment_) {
   retain_matched_records();
   attachment_->set_change_callback([this] { handle_attachment_change(); });
   handle_attachment_change();

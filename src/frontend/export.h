@@ -8,6 +8,7 @@
 #include "client/attachment.h"
 #include "frontend/cancelled_requests.h"
 #include "frontend/client_process_watcher.h"
+#include "frontend/held_requests.h"
 #include "frontend/operation_gate.h"
 #include "frontend/volume_state_query.h"
 #include "frontend/write_table.h"
@@ -64,6 +65,7 @@ class Export {
   }
   WriteTable& get_write_table() { return writes_; }
   CancelledRequests& get_cancelled_requests() { return cancelled_requests_; }
+  HeldRequests& get_held_requests() { return held_requests_; }
 
   // Fails all started and future IO. Only the first `cause` is kept.
   void fail(std::string_view cause);
@@ -134,6 +136,7 @@ class Export {
   ClientProcessWatcher client_processes_{environment_, writes_};
   OperationGate gate_;
   CancelledRequests cancelled_requests_{environment_, *attachment_};
+  HeldRequests held_requests_{environment_, *attachment_};
   Semaphore comparison_permits_{environment_, kMaxComparedBlockCount};
   uint64_t compared_block_count_ = 0;
   uint64_t successful_write_count_ = 0;

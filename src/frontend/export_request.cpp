@@ -113,9 +113,16 @@ Task<Status> ExportRequest::read(uint64_t offset_bytes, MutableByteSpan data) {
   Operation operation(export_.gate_, OperationGate::Mode::kConcurrent, range);
   Task<Status> task = execute_read(range, data, operation);
   CancelledRequests::Attempt attempt(export_.cancelled_requests_, session_.protocol_, range, 0);
-  const Duration elapsed = std::max(session_.get_transport().get_wait_time(), attempt.get_used_time());
+  const Duration elapsed = get_used_time(range, attempt);
   if (!operation.has_started() || elapsed > 0s) task = limit_duration(std::move(task), elapsed);
   co_return complete_operation(attempt, co_await task);
+}
+
+// G5: the part of its timeout that has passed before the request starts.
+Duration ExportRequest::get_used_time(const ByteRange& range,
+                                      const CancelledRequests::Attempt& attempt) const {
+  return std::max({session_.get_transport().get_wait_time(), attempt.get_used_time(),
+                   export_.held_requests_.get_used_time(range, held_time_)});
 }
 
 Status ExportRequest::complete_operation(CancelledRequests::Attempt& attempt, Status status) const {
@@ -249,7 +256,7 @@ Task<Status> ExportRequest::execute_write(Write write) {
       export_.gate_, is_resend ? OperationGate::Mode::kAlone : OperationGate::Mode::kConcurrent, write.range);
   CancelledRequests::Attempt attempt(export_.cancelled_requests_, session_.protocol_, write.range,
                                      write.checksum);
-  const Duration elapsed = std::max(session_.get_transport().get_wait_time(), attempt.get_used_time());
+  const Duration elapsed = get_used_time(write.range, attempt);
   if (!is_resend && !write.allocates_zeroes && operation.has_started() && elapsed == 0s)
     co_return complete_operation(attempt, co_await execute_new_write(write, operation));
   Task<Status> task = execute_delayed_write(write, operation, is_resend);

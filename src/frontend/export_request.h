@@ -24,6 +24,8 @@ class ExportRequest final : private WriteGuard {
   Export& get_export() const { return export_; }
   // For a command that arrived before the latest loss of write access. Its writes fail.
   void abort_writes() { access_generation_.reset(); }
+  // For a command that has waited for a planned restart.
+  void set_held_time(Duration held_time) { held_time_ = held_time; }
   // Call it when the reply is queued for the client.
   void record_reply();
   // For a write that this session will not start, so that an abort also covers its resend.
@@ -69,6 +71,7 @@ class ExportRequest final : private WriteGuard {
   Task<Status> execute_delayed_write(Write write, OperationGate::Operation& operation, bool is_resend);
   Task<Status> execute_read(ByteRange range, MutableByteSpan data, OperationGate::Operation& operation);
   Task<Status> execute_new_write(const Write& write, const OperationGate::Operation& operation);
+  Duration get_used_time(const ByteRange& range, const CancelledRequests::Attempt& attempt) const;
   Task<Status> limit_duration(Task<Status> task, Duration elapsed);
   Status complete_operation(CancelledRequests::Attempt& attempt, Status status) const;
   Task<uint8_t> query_other_attachments(const Write& write);
@@ -110,6 +113,7 @@ class ExportRequest final : private WriteGuard {
   ExportSession& session_;
   Export& export_;
   uint64_t tag_ = 0;
+  Duration held_time_{};
   bool is_parsed_ = false;
   std::optional<uint32_t> access_generation_;
   bool arrived_in_resend_window_ = false;

@@ -6,7 +6,7 @@ void OperationGate::report_status(const Status& status) {
   if (status.get_code() != ErrorCode::kTimeout) return;
   Operations expired;
   for (Operation& operation : waiting_) {
-    if (operation.deadline_ > environment_.get_time()) break;
+    if (operation.deadline_ > attachment_.get_running_time(environment_)) break;
     expired.push_back(&operation);
   }
   // Latest first, so that the removal of one starts none of the others.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "client/attachment.h"
 #include "frontend/write_table.h"
 #include "io/synchronization.h"
 
@@ -44,14 +45,15 @@ class OperationGate {
     OperationGate& gate_;
     Mode mode_;
     ByteRange range_;
-    TimePoint deadline_ = gate_.environment_.get_time() + kRequestTimeout;
+    TimePoint deadline_ = gate_.attachment_.get_running_time(gate_.environment_) + kRequestTimeout;
     uint64_t arrival_sequence_ = 0;
     uint64_t start_sequence_ = 0;
     size_t blocker_count_ = 0;  // The earlier operations in the gate that conflict with it.
     WaitQueue start_;
   };
 
-  explicit OperationGate(Environment& environment) : environment_(environment) {}
+  OperationGate(Environment& environment, const Attachment& attachment)
+      : environment_(environment), attachment_(attachment) {}
 
   // G5: a timeout also fails the operations that have waited for kRequestTimeout. Under a volume's limit they
   // have no timer, so each would wait for a timeout of its own in turn.
@@ -74,6 +76,7 @@ class OperationGate {
   Operations find_conflicts(const Operation& operation);
 
   Environment& environment_;
+  const Attachment& attachment_;
   uint64_t sequence_ = 0;
   size_t alone_count_ = 0;  // The operations in the gate that have Mode::kAlone.
   IntrusiveList<Operation> waiting_;

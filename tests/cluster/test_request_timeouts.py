@@ -8,10 +8,9 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from frontend_support import Daemon
-from harness.known_issue import expect_defect, known_issue
 from pipelined_nbd_support import (
     BLOCK_SIZE,
+    FLUSH,
     MIB,
     OLD_BLOCK,
     READ,
@@ -126,6 +125,20 @@ def test_client_with_a_short_timeout_gets_the_error_of_an_unavailable_volume(clu
     assert client.receive_reply()[0] == errno.EIO
 
 
+def test_pause_of_the_daemon_does_not_count_towards_the_timeout_that_resends_share(cluster, server):
+    client = PipelinedNbdClient(server.socket_path)
+    pause_targets(cluster)
+    client.send_write(OLD_BLOCK)
+    assert client.execute_request(FLUSH) == 0  # The write has then started.
+    server.pause()
+    assert not has_reply(client, 10)
+    client.close()
+    server.resume()
+    client = PipelinedNbdClient(server.socket_path)
+    client.send_write(OLD_BLOCK)
+    assert not has_reply(client, 6)
+
+
 def resend_large_discards(start_cluster, node_count):
     """Returns the client, which awaits the replies."""
     request_count, size_bytes = 32, 2 << 30
@@ -151,25 +164,3 @@ def test_large_resent_discard_of_the_only_node_ends_within_the_timeout(start_clu
 def test_large_resent_discard_beside_another_node_ends_within_the_timeout(start_cluster):
     client = resend_large_discards(start_cluster, 2)
     assert has_reply(client, MAX_STALL_SECONDS)
-
-
-@known_issue(
-    "a request that waits for the drain of a planned restart then gets a new timeout", is_strict=False
-)
-def test_request_during_a_planned_restart_ends_within_its_timeout(cluster):
-    daemon = Daemon(cluster)
-    daemon.attach(cluster.create_volume("volume"))
-    client = PipelinedNbdClient(daemon.socket_path)
-    pause_targets(cluster)
-    client.send_request(READ, 0, BLOCK_SIZE, b"")
-    with ThreadPoolExecutor() as executor:
-        restart = executor.submit(daemon.run, "daemon", "restart", check=False)
-        time.sleep(1)  # The drain has then begun.
-        start_time = time.monotonic()
-        client.send_request(READ, 0, BLOCK_SIZE, b"")
-        assert [client.receive_reply()[0] for _ in range(2)] == [errno.EIO] * 2
-        stall_seconds = time.monotonic() - start_time
-        cluster.resume(*cluster.list_process_ids("target"))
-        restart.result()
-    with expect_defect():
-        assert stall_seconds < MAX_STALL_SECONDS

@@ -182,6 +182,7 @@ Status ExportRegistry::create_export(Entry& entry, std::unique_ptr<Attachment>& 
   entry.record.clear_write_records();
   entry.exported = std::make_shared<Export>(environment_, std::move(attachment), entry.record.instance_id(),
                                             std::move(*storage));
+  entry.exported->get_held_requests().restore_state(entry.record);
   // A resumed export keeps the size that its host knows, because an earlier release has used 512.
   if (is_new_export) entry.record.set_sector_size_bytes(volume.volume().sector_size_bytes());
   if (entry.record.sector_size_bytes() != 0)
@@ -577,11 +578,15 @@ Task<> ExportRegistry::suspend(pb::DaemonState& state) {
   const std::array connection_sets{&nbd_connections_, &nvme_server_.get_connections()};
   for (ConnectionSet* connections : connection_sets) connections->begin_drain();
   TaskScope drains(environment_);
+  TaskScope monitors(environment_);
   for (auto& [name, entry] : entries_) {
+    if (entry.exported != nullptr) monitors.spawn(entry.exported->get_held_requests().monitor_groups());
     if (entry.device != nullptr) drains.spawn(entry.device->drain());
   }
   const TimePoint deadline = environment_.get_time() + kDrainTimeout;
   co_await drains.wait_for_all();
+  // G5: a suspended NBD connection would not count this wait.
+  co_await nvme_server_.get_connections().wait_until_drained(deadline);
   for (ConnectionSet* connections : connection_sets) {
     co_await connections->wait_until_drained(deadline);
     for (SuspendedConnection& connection : connections->suspend_connections()) {
@@ -598,6 +603,7 @@ Task<> ExportRegistry::suspend(pb::DaemonState& state) {
     if (entry.exported == nullptr) continue;
     const ByteSpan records = std::as_bytes(entry.exported->get_write_table().get_records());
     entry.record.set_write_records(std::string(to_text(records)));
+    entry.exported->get_held_requests().save_state(entry.record);
   }
   state.set_is_drained(true);
 }

@@ -7,6 +7,10 @@ namespace {
 
 constexpr Duration kDrainTimeout = 11s;  // Longer than the IO timeout.
 
+ByteRange get_range(const ublksrv_io_desc& request) {
+  return {request.start_sector * kSectorSize, uint64_t{request.nr_sectors} * kSectorSize};
+}
+
 int to_error_number(ErrorCode code) {
   if (code == ErrorCode::kNoSpace) return ENOSPC;
   return code == ErrorCode::kReservationConflict ? EBADE : EIO;
@@ -34,6 +38,7 @@ Status UblkQueue::start(uint32_t device_index) {
 
 Task<> UblkQueue::drain() {
   poller_.cancel_all();
+  sample_held_requests();
   // All other exports wait meanwhile, and a volume's limit can delay a request for any time.
   const TimePoint deadline = environment_.get_time() + kDrainTimeout;
   const Attachment& attachment = session_.get_export().get_attachment();
@@ -42,6 +47,15 @@ Task<> UblkQueue::drain() {
   requests_.cancel_all();
   request_count_ = 0;
   while (ring_.has_unsubmitted_commands()) co_await sleep_for(environment_, 1ms);
+}
+
+// The kernel reissues each request that this process does not complete, whether or not it has left the ring.
+void UblkQueue::sample_held_requests() {
+  while (const std::optional<UblkRing::Completion> completion = ring_.take_completion()) {
+    if (completion->result == UBLK_IO_RES_OK)
+      session_.get_export().get_held_requests().add_request(get_range(channel_.get_request(completion->tag)));
+  }
+  environment_.arm_timer(sample_timer_, environment_.get_time() + HeldRequests::kSampleInterval);
 }
 
 void UblkQueue::check_access() {
@@ -72,8 +86,8 @@ void UblkQueue::start_requests() {
 
 Task<> UblkQueue::execute_request(uint16_t tag, ExportRequest bound_request) {
   const ublksrv_io_desc request = channel_.get_request(tag);
-  const uint64_t offset_bytes = request.start_sector * kSectorSize;
-  const uint64_t size_bytes = uint64_t{request.nr_sectors} * kSectorSize;
+  const auto [offset_bytes, size_bytes] = get_range(request);
+  bound_request.set_held_time(session_.get_export().get_held_requests().take_wait_time(get_range(request)));
   ++request_count_;
   MutableByteSpan data;
   Status status = ErrorCode::kInvalidArgument;

@@ -28,6 +28,7 @@ class UblkQueue final : private ExportSession::Transport {
   void check_access() override;
   Task<> poll_requests();
   void start_requests();
+  void sample_held_requests();
   Task<> execute_request(uint16_t tag, ExportRequest bound_request);
   void submit_commands();
 
@@ -39,6 +40,8 @@ class UblkQueue final : private ExportSession::Transport {
   size_t request_count_ = 0;
   Callback submission_{[this] { submit_commands(); }};
   Timer retry_timer_{submission_};
+  Callback sample_callback_{[this] { sample_held_requests(); }};
+  Timer sample_timer_{sample_callback_};
   TaskScope requests_;
   TaskScope poller_;
 };

@@ -122,6 +122,7 @@ Task<> DaemonProcess::run_restart() {
   state_ = State::kRestarting;
   co_await sleep_for(process_, 0s);
   pb::DaemonState state = co_await daemon_->suspend();
+  drain_end_time_ = context_.get_elapsed_time();
   spdlog::info("the daemon restarts with {} connections", state.connections_size());
   destroy_daemon();
   co_await run_start(std::move(state));

@@ -19,6 +19,7 @@ class DaemonProcess final : private DaemonPlatform {
   DaemonProcess(RunContext& context, Process& process, SocketTable& sockets, Callbacks callbacks)
       : context_(context), process_(process), sockets_(sockets), callbacks_(std::move(callbacks)) {}
 
+  Duration get_drain_end_time() const { return drain_end_time_; }
   State get_state() const { return state_; }
   const Status& get_start_status() const { return start_status_; }
   const pb::DaemonState& get_saved_state() const { return directories_.at(options_.state_directory).state; }
@@ -78,6 +79,7 @@ class DaemonProcess final : private DaemonPlatform {
   DaemonOptions options_;
   State state_ = State::kExited;
   Status start_status_;
+  Duration drain_end_time_{};
   std::map<std::filesystem::path, StateDirectory> directories_;
   std::vector<std::unique_ptr<Stream>> released_sockets_;  // By descriptor.
   std::unique_ptr<ClientNode> node_;

@@ -272,7 +272,12 @@ bool FrontEndMachine::must_serve_nvme(uint64_t instance_id) const {
 
 void FrontEndMachine::handle_daemon_start(int64_t start_ns) {
   if (restart_time_) {
-    exclude_time_since(*std::exchange(restart_time_, std::nullopt));
+    // Known defect: G5 may count only the end of a longer drain. See journal/requests-held-by-a-restart.md.
+    const Duration start_time = *std::exchange(restart_time_, std::nullopt);
+    const Duration counted_time =
+        daemon_.get_drain_end_time() - (OperationGate::kRequestTimeout - HeldRequests::kMinRemainingTime);
+    if (start_time < counted_time) client_.add_excluded_time(start_time, counted_time);
+    exclude_time_since(daemon_.get_drain_end_time());
     for (const pb::ExportRecord& record : daemon_.get_saved_state().exports()) {
       if (is_export_resuming(record.volume_name()))
         resumptions_.spawn(observe_resumption(record.volume_name(), identify_export(record).attachment_id));

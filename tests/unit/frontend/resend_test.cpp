@@ -476,27 +476,44 @@ TEST_F(ResendTest, LargeRepeatedDiscardStallsNoOtherWriteAndEndsInTime) {
   }
 }
 
-TEST_F(ResendTest, QueueOfComparisonsThatMakesProgressDoesNotTimeOut) {
-  constexpr uint64_t kSizeBytes = 8 << 20;
-  std::array<std::optional<ErrorCode>, 20> results;
-  replace_export(pb::ATTACHMENT_MODE_SHARED);
-  volume->resize(results.size() * kSizeBytes);
-  volume->latency = 200ms;
-  for (const bool is_repeated : {false, true}) {
-    reconnect();
-    TaskScope requests(process);
-    for (size_t index = 0; index < results.size(); ++index) {
-      const auto write_zeroes = [index](ExportRequest& request) {
-        return request.write_allocated_zeroes(index * kSizeBytes, kSizeBytes);
-      };
-      requests.spawn(store_value(execute_request(*first, write_zeroes), results[index]));
-      if (is_repeated) continue;
-      run(requests.wait_for_all());
+class ComparisonQueueTest : public ResendTest {
+ protected:
+  // Returns the duration of the resends, which must succeed.
+  Duration measure_resends() {
+    Duration duration{};
+    constexpr uint64_t kSizeBytes = 8 << 20;
+    std::array<std::optional<ErrorCode>, 20> results;
+    replace_export(pb::ATTACHMENT_MODE_SHARED);
+    volume->resize(results.size() * kSizeBytes);
+    volume->latency = 200ms;
+    for (const bool is_repeated : {false, true}) {
       reconnect();
+      const TimePoint start_time = process.get_time();
+      TaskScope requests(process);
+      for (size_t index = 0; index < results.size(); ++index) {
+        const auto write_zeroes = [index](ExportRequest& request) {
+          return request.write_allocated_zeroes(index * kSizeBytes, kSizeBytes);
+        };
+        requests.spawn(store_value(execute_request(*first, write_zeroes), results[index]));
+        if (is_repeated) continue;
+        run(requests.wait_for_all());
+        reconnect();
+      }
+      run(requests.wait_for_all());
+      EXPECT_EQ(std::ranges::count(results, ErrorCode::kOk), results.size());
+      duration = process.get_time() - start_time;
     }
-    run(requests.wait_for_all());
-    EXPECT_EQ(std::ranges::count(results, ErrorCode::kOk), results.size());
+    return duration;
   }
+};
+
+TEST_F(ComparisonQueueTest, QueueOfComparisonsThatMakesProgressDoesNotTimeOut) { measure_resends(); }
+
+using KnownIssueOfComparisonQueue = ComparisonQueueTest;
+
+TEST_F(KnownIssueOfComparisonQueue, EndsWithinTheTimeout) {
+  const Duration duration = measure_resends();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(duration, 10s), "duration");
 }
 
 TEST_F(ResendTest, ExportMayNotEvictTheRecordOfAPossibleProxy) {
@@ -598,7 +615,7 @@ TEST_F(ResendTest, EachRangeOfARequestNeedsTheAccessOfItsArrival) {
 }
 
 TEST_F(ResendTest, TimeoutEndsOnlyTheWaitingOperationsThatArePastTheirDeadline) {
-  OperationGate gate(process);
+  OperationGate gate(process, *volume);
   const ByteRange range{0, kBlockSize};
   std::optional<OperationGate::Operation> running(std::in_place, gate, OperationGate::Mode::kAlone, range);
   OperationGate::Operation expired(gate, OperationGate::Mode::kAlone, range);

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <deque>
+
+#include "io/environment.h"
+#include "protocol/frontend.pb.h"
+
+namespace twinblock {
+
+// G5: how long the unstarted input of a connection has waited for the drain of a planned restart.
+class HeldInput {
+ public:
+  // `held_bytes` of input are waiting, and `interval` has passed since the last call.
+  void record_sample(size_t held_bytes, Duration interval) {
+    const uint64_t end_bytes = consumed_bytes_ + held_bytes;
+    for (Part& part : parts_) {
+      part.end_bytes = std::min(part.end_bytes, end_bytes);
+      part.wait_time += interval;
+    }
+    if (end_bytes > (parts_.empty() ? consumed_bytes_ : parts_.back().end_bytes))
+      parts_.push_back({end_bytes});
+  }
+  void consume_bytes(size_t size_bytes) {
+    consumed_bytes_ += size_bytes;
+    while (!parts_.empty() && parts_.front().end_bytes <= consumed_bytes_) parts_.pop_front();
+  }
+  // Of the next byte.
+  Duration get_wait_time() const { return parts_.empty() ? Duration() : parts_.front().wait_time; }
+
+  void save_state(pb::ConnectionState& state) const {
+    for (const Part& part : parts_) {
+      pb::HeldInput& input = *state.add_held_input();
+      input.set_end_bytes(part.end_bytes - consumed_bytes_);
+      input.set_wait_ms(part.wait_time / 1ms);
+    }
+  }
+  void restore_state(const pb::ConnectionState& state) {
+    for (const pb::HeldInput& input : state.held_input())
+      parts_.push_back({input.end_bytes(), input.wait_ms() * 1ms});
+  }
+
+ private:
+  struct Part {
+    uint64_t end_bytes = 0;
+    Duration wait_time{};
+  };
+
+  uint64_t consumed_bytes_ = 0;
+  std::deque<Part> parts_;
+};
+
+}  // namespace twinblock

@@ -1,0 +1,57 @@
+"""The timeout (G5) of requests that wait while a planned restart drains stalled IO."""
+
+import errno
+import time
+from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
+
+from frontend_support import HOST_NQN, Daemon
+from harness.machine import wait_until
+from nvme_queue_support import connect_queues
+from pipelined_nbd_support import BLOCK_SIZE, FLUSH, NEW_BLOCK, READ, PipelinedNbdClient
+from test_partial_resume import create_volumes_on_disjoint_targets
+
+# Below the 15 s of a request whose group fails only after the restart, with room for a busy machine.
+MAX_STALL_SECONDS = 13
+
+
+def start_drain(executor, daemon, stalled_client):
+    stalled_client.send_request(READ, 0, BLOCK_SIZE)
+    assert stalled_client.execute_request(FLUSH) == 0  # The read has then started.
+    restart = executor.submit(daemon.run, "daemon", "restart", check=False)
+    wait_until(lambda: not (daemon.state_directory / "control.sock").exists(), "the start of the drain")
+    return restart
+
+
+def measure_call(function, *arguments):
+    start_time = time.monotonic()
+    return function(*arguments), time.monotonic() - start_time
+
+
+def test_request_during_a_planned_restart_ends_within_its_timeout(start_cluster, monkeypatch):
+    monkeypatch.setattr("queues.HOST_NQN", HOST_NQN)
+    cluster = start_cluster(targets=5, groups_per_volume=1)
+    available_name, unavailable_name, target_ids = create_volumes_on_disjoint_targets(cluster)
+    daemon = Daemon(cluster)
+    daemon.attach(available_name)
+    export = daemon.attach(unavailable_name)
+    port = int(export["nvme_address"].rpartition(":")[2])
+    admin_queue, queue = connect_queues(SimpleNamespace(port=port, subsystem_nqn=export["subsystem_nqn"]))
+    stalled_client, held_client, available_client = (
+        PipelinedNbdClient(daemon.socket_path, name)
+        for name in (unavailable_name, unavailable_name, available_name)
+    )
+    cluster.pause(*target_ids)
+    with ThreadPoolExecutor() as executor:
+        restart = start_drain(executor, daemon, stalled_client)
+        nbd_write = executor.submit(measure_call, held_client.write_bytes, NEW_BLOCK)
+        nvme_read = executor.submit(measure_call, queue.read, 0, BLOCK_SIZE)
+        assert available_client.write_bytes(NEW_BLOCK) == 0
+        error_number, nbd_seconds = nbd_write.result()
+        (nvme_status, _), nvme_seconds = nvme_read.result()
+        cluster.resume(*target_ids)
+        restart.result()
+    admin_queue.close()
+    assert error_number == errno.EIO and nvme_status != "ok"
+    assert 9 < nbd_seconds < MAX_STALL_SECONDS
+    assert 9 < nvme_seconds < MAX_STALL_SECONDS
