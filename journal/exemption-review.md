@@ -50,7 +50,6 @@ These stay, because a part of their cause remains. None has an expected failure 
 |---|---|
 | After replaced metadata, a former replica proves nothing. | A recovery keeps no history [with over 256 unmirrored ranges](salvage-after-metadata-recovery.md), and the oracle cannot follow epochs through a backup. |
 | Several `in_sync` replicas have lost one map page. | All its blocks are lost [if one has changed](page-lost-on-all-mirrors.md) since the former replica left. |
-| An unsettled resend from an earlier epoch proves nothing. | A salvage loses that block although no fence has followed. |
 | No replica need prove a block after an interrupted salvage. | Unknown: the oracle has no rule for the sources there. |
 | A group whose members all have undetected damage may delete its former replicas. | A copy reads no block whose version it has (R2). |
 

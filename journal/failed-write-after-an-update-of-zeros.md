@@ -8,7 +8,6 @@
 - **Fix:** It writes a range of zeros, unless the block's version is from the current epoch or an exclusive attachment has had no failed
   write in the group. Adjacent blocks get the same version, because the confirmation of a large discard would otherwise fill the map.
 - **The same mistake elsewhere:** An exclusive partial write kept its base over an automatic salvage or a merge, which may have applied
-  a failed write. It now reads the block again in each new epoch if a write has failed, and fails if the base has changed. This was
-  found by reading, and has no test.
-- **Test:** `test_failed_write_does_not_replace_a_later_compare_and_write_of_zeros`.
+  a failed write. It now reads the block again in each new epoch if a write has failed, and fails if the base has changed.
+- **Tests:** `test_failed_write_does_not_replace_a_later_compare_and_write_of_zeros`, `ZeroUpdateTest` and `PendingWriteTest`.
 - **Cost:** One write without data for each such block. Like a discard, it can fail on a drive whose map is full.

@@ -200,6 +200,5 @@ A seed replays only at its commit. The suffix D stands for `--destroy-data`.
 | 101978D, 112285D, with ten damage and crash faults | ea169a6 | healing | A needless wait since de7602c. The only witnessed replica of three had a damaged map page that the log had replaced, and the merge waited for `confirm-drives`. | [fixed](damage-of-a-replaced-page.md) |
 | 1551D, 2268D, 5648D, 8040D, without the oracle's exemption for a skipped epoch | 93247a9 | G4 | Mistake of the simulator. The manager had activated an epoch that reached no replica, and both its members were then destroyed, so nothing showed that it had no write. The oracle knew only the epochs on the wire. It now reads the activations from the metadata, and passes 30,000 destructive seeds without the exemption. 8326D, 15313D and 23969D failed alike at bb9ad01, and were not replayed. | exemption removed |
 | 6411D, `--faults last_commit_rot` | 0c0bf5b | healing | Mistake of the simulator. A fault damaged the map page under a torn block, whose version hid that from the damage log. The oracle took the replica for complete, and rejected the documented wait after a power loss of the others. | the damage log now reads the previous content, which also relaxes the checks of lost blocks, pending writes and the excluded case for such a block |
-| 8400106817D | c003f25 | healing | The mirror of an evicted replica was erased, and the automatic salvage could not prove one block. The reason is not traced. | open |
-| 8600209479 | a2a942d | healing | Probably a cost of ddc0751. The mirror of an evicted replica lost power, and the automatic salvage did not end. The returned mirror then needs `confirm-drives`. | open |
-| 8600297730 | a2a942d | healing | The same wait for a confirmation. | not traced |
+| 8400106817D | c003f25 | healing | Product bug. The mirror of an evicted replica was erased, and a suspect block of the successor stopped the automatic salvage. | [fixed](suspect-block-stopped-an-automatic-salvage.md) |
+| 8600209479, 8600297730 | a2a942d | healing | The same after a power loss of the mirror, which then needed `confirm-drives`. | [fixed](suspect-block-stopped-an-automatic-salvage.md) |

@@ -8,5 +8,6 @@
 - **Fix:** A rejoin first stores them in the replica's record. At the install of a salvage epoch, each source reports the blocks in which
   it now has a lower version, and only those lose their history. An earlier release erases the list, which then counts as unknown.
 - **Not covered:** The list is also unknown beyond 128 ranges, and after a rejoin with a damaged map.
-- **Test:** `RecoveryTest.SalvageKeepsAResendThatARejoiningReplicaHasNotSettled`.
+- **Tests:** `RecoveryTest.SalvageKeepsAResendThatARejoiningReplicaHasNotSettled`, and the oracle, which no longer has that exemption.
+  `KnownIssueOfRecovery` shows the limit.
 - **Cost:** Optional fields, and one more commit in a rejoin with unsettled blocks.
