@@ -42,9 +42,12 @@ salvage could then prefer the zeros.
 up to three more round trips for such a read, another copy pass for a replica that has omitted data, and up to 2 s for a fence on a
 full drive. If the only complete replica is lost for good, a salvage cannot use an older copy of a block that C6 has let a read return.
 
-**What remains.** `docs/recovery.md` lists the reads that still fail. Beside a writable attachment, a target cannot tell that none of
-its writes is below the zeros, so `test_refused_write_is_readable_after_a_preemption` is an expected failure. Three replicas cannot be
-zeroed at once, and earlier data cannot be restored without space.
+F8 at first refused to run beside any writable attachment, so it never ran in a preemption, whose attachment exists before the fence. It now ignores
+an attachment that is newer than the replica's join and has sent it nothing before this epoch, because that one has no earlier token
+(`test_refused_write_is_readable_after_a_preemption`). A first version ignored only those newer than the epoch, and failed that test. F8 also repeats a failed probe.
+
+**What remains.** `docs/recovery.md` lists the reads that still fail. Beside a writer with an earlier token, a target cannot tell that none of
+its writes is below the zeros. Three replicas cannot be zeroed at once, and earlier data cannot be restored without space.
 
 ## Whether a fenced write can take effect there
 

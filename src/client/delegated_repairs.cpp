@@ -16,8 +16,8 @@ void DelegatedRepairs::add_delegation(const pb::RepairDelegation& delegation) {
     const SegmentId segment{.group_id = GroupId{delegation.group_id()},
                             .index = range.segment_index(),
                             .volume_id = VolumeId{delegation.volume_id()}};
-    repairs_[{segment, range.first_block(), range.block_count()}] = {Epoch{delegation.epoch()},
-                                                                     last_deadline_};
+    repairs_[{segment, range.first_block(), range.block_count()}] = {
+        Epoch{delegation.epoch()}, delegation.group().replicas_size(), last_deadline_};
   }
   while (worker_count_ < kMaxWorkerCount && !repairs_.empty()) workers_.spawn(run_worker());
 }
@@ -29,11 +29,20 @@ Task<> DelegatedRepairs::run_worker() {
     const auto next = repairs_.upper_bound(last_range_);
     const auto entry = repairs_.extract(next == repairs_.end() ? repairs_.begin() : next);
     last_range_ = entry.key();
-    const auto [epoch, deadline] = entry.mapped();
-    if (environment_.get_time() < deadline)
-      std::ignore = co_await client_->repair_range(entry.key(), epoch, false, deadline);
+    const Repair& repair = entry.mapped();
+    if (environment_.get_time() >= repair.deadline) continue;
+    const Status status = co_await client_->repair_range(entry.key(), repair.epoch, false, repair.deadline);
+    if (status.get_code() == ErrorCode::kNoSpace) co_await report_no_space(entry.key(), repair);
   }
   --worker_count_;
+}
+
+Task<> DelegatedRepairs::report_no_space(BlockRange range, Repair repair) {
+  const RequestHeader header{
+      .opcode = Opcode::kProbe, .flags = kRequestRepairLacksSpace, .epoch = repair.epoch, .range = range};
+  // The manager repeats the delegation until the replicas have reported.
+  for (int index = 0; index < repair.replica_count; ++index)
+    std::ignore = co_await client_->call_replica(index, header, repair.deadline);
 }
 
 void DelegatedRepairs::run_tick() {

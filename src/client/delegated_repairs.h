@@ -7,6 +7,9 @@
 
 namespace twinblock {
 
+// kProbe: a full drive has refused a delegated repair of the volume. Earlier releases ignore it.
+constexpr uint8_t kRequestRepairLacksSpace = kRequestMayOmitData;
+
 // F1: repairs unsettled blocks for replicas that cannot reach each other. Errors are ignored, because the
 // manager repeats a delegation until the replicas find their blocks settled.
 class DelegatedRepairs {
@@ -21,10 +24,12 @@ class DelegatedRepairs {
  private:
   struct Repair {
     Epoch epoch{};
+    int replica_count = 0;
     TimePoint deadline;
   };
 
   Task<> run_worker();
+  Task<> report_no_space(BlockRange range, Repair repair);
 
   Environment& environment_;
   Network& data_network_;

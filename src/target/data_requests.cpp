@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "base/simulation_hooks.h"
+#include "client/delegated_repairs.h"
 #include "store/run_hash.h"
 #include "target/data_connection.h"
 #include "target/recovery/range_digest.h"
@@ -119,6 +120,8 @@ void DataConnection::execute_request(DataRequest& request, Replica* replica) {
     case Opcode::kProbe:
       if (const Status status = check_probed_lock(header, locks, shard_.volumes); !status.is_ok())
         return send_error(header, replica, status);
+      if ((header.flags & kRequestRepairLacksSpace) != 0)
+        replica->get_repair_delegates().record_no_space(header.range.segment.volume_id, peer_.principal);
       return handle_probe(header, *replica);
     case Opcode::kToken:
       return handle_token_request(header, *replica);

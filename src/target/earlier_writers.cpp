@@ -1,23 +1,31 @@
 #include "target/earlier_writers.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace twinblock {
 
-EarlierWriters::EarlierWriters(VolumeTable& volumes, GroupId group_id) : volumes_(volumes) {
-  for (const VolumeId volume_id : volumes.get_volume_ids(group_id)) {
-    const std::vector<AttachmentId>& ids = volumes.find_volume(volume_id)->attachment_ids;
-    last_attachment_ids_[volume_id] = ids.empty() ? AttachmentId{} : ids.back();
+void EarlierWriters::begin_epoch(uint32_t join_epoch) {
+  const bool has_joined = std::exchange(join_epoch_, join_epoch) != join_epoch;
+  std::map<VolumeId, Writers> previous_writers = std::exchange(writers_, {});
+  for (const VolumeId volume_id : volumes_.get_volume_ids(group_id_)) {
+    const std::vector<AttachmentId>& ids = volumes_.find_volume(volume_id)->attachment_ids;
+    Writers& writers = writers_[volume_id];
+    writers.last_id_at_join =
+        has_joined && !ids.empty() ? ids.back() : previous_writers[volume_id].last_id_at_join;
+    for (const AttachmentId id : ids) {
+      const AttachmentEntry& attachment = *volumes_.find_attachment(id);
+      if (!attachment.is_read_only && (id <= writers.last_id_at_join || attachment.was_used()))
+        writers.attachment_ids.push_back(id);
+    }
   }
 }
 
 bool EarlierWriters::has_writer(VolumeId volume_id) const {
-  const VolumeEntry* volume = volumes_.find_volume(volume_id);
-  const auto last_id = last_attachment_ids_.find(volume_id);
-  return volume != nullptr && std::ranges::any_of(volume->attachment_ids, [&](AttachmentId id) {
-           return !volumes_.find_attachment(id)->is_read_only &&
-                  (last_id == last_attachment_ids_.end() || id <= last_id->second);
-         });
+  const auto writers = writers_.find(volume_id);
+  return writers == writers_.end() ||
+         std::ranges::any_of(writers->second.attachment_ids,
+                             [&](AttachmentId id) { return volumes_.find_attachment(id) != nullptr; });
 }
 
 }  // namespace twinblock

@@ -9,6 +9,7 @@
 #include "protocol/salvage_record.h"
 #include "target/recovery/damaged_blocks.h"
 #include "target/recovery/handover.h"
+#include "target/recovery/lost_page_restorer.h"
 #include "target/recovery/salvage.h"
 #include "target/target_drive.h"
 
@@ -267,7 +268,7 @@ Task<> Replica::prepare_damaged_replica(ReplicaContext& context) {
       transition_to(DamageState::kUnhandled);
     if (damage_state_ == DamageState::kUnhandled) co_return;
   }
-  if (!drive_.check_result(co_await mark_suspect_blocks_lost(context)))
+  if (!drive_.check_result(co_await mark_suspect_blocks_lost(context, is_only_copy || was_merge_proven_)))
     transition_to(DamageState::kUnhandled);
   if (damage_state_ != DamageState::kUnhandled) transition_to(DamageState::kIntact);
 }
@@ -304,6 +305,7 @@ void Replica::start_service(ReplicaContext context) {
   transition_to(get_serving_state(record));
   is_lock_owner_ = find_lock_owner(record) == context.replica_index;
   service_cleanup_.unlink();
+  earlier_writers_.begin_epoch(context.get_own_replica().join_epoch());
   service_ = std::make_unique<Service>(std::move(context), [this] {
     service_->is_rejoin_requested = true;
     start_reporting();
@@ -317,6 +319,8 @@ void Replica::start_service(ReplicaContext context) {
     service_->tasks.spawn(run_salvage());
   }
   service_->repair.start_watching_unreadable_blocks();
+  service_->tasks.spawn(restore_lost_blocks(service_->context, service_->repair,
+                                            std::bind_front(&EarlierWriters::has_writer, &earlier_writers_)));
   start_permitted_copy();
   for (const auto& [repair_id, request] : std::map(pending_repairs_))
     service_->repair_tasks.spawn(run_repair(request));
@@ -478,6 +482,7 @@ Task<> Replica::run_handover(pb::Handover handover) {
 
 Task<> Replica::run_merge() {
   ReplicaContext& context = service_->context;
+  was_merge_proven_ = !context.get_own_replica().is_unproven();
   for (int source_index = 0; source_index < context.group.replicas_size(); ++source_index) {
     if (source_index == context.replica_index || !is_rule_enabled(ProtocolRule::kE4Merge)) continue;
     mark_coverage("replicas_merged");
@@ -534,12 +539,8 @@ Task<> Replica::run_repair(pb::RepairRequest request) {
   retained_blocks_.record_fence(VolumeId{request.volume_id()});
   const VolumeId volume_id{request.volume_id()};
   report_mirrored_writes(volume_id);
-  co_await service_->reverter.revert_volume(volume_id, [this, volume_id] {
-    const VolumeEntry* volume = shard_.volumes.find_volume(volume_id);
-    return volume != nullptr && std::ranges::any_of(volume->attachment_ids, [&](AttachmentId id) {
-             return !shard_.volumes.find_attachment(id)->is_read_only;
-           });
-  });
+  co_await service_->reverter.revert_volume(
+      volume_id, std::bind_front(&EarlierWriters::has_writer, &earlier_writers_, volume_id));
   const Status status = co_await service_->repair.repair_volume(volume_id);
   if (!is_serving()) co_return;
   pending_repairs_.erase(request.repair_id());

@@ -13,6 +13,7 @@
 #include "base/check.h"
 #include "io/task_scope.h"
 #include "target/drive_records.h"
+#include "target/earlier_writers.h"
 #include "target/lock_table.h"
 #include "target/recovery/omitted_blocks.h"
 #include "target/recovery/replica_copy.h"
@@ -177,10 +178,12 @@ class Replica : public AutoUnlinkHook {
   bool has_served_in_sync_ = false;  // In the last epoch that this incarnation began to activate.
 
   DamageState damage_state_ = DamageState::kIntact;
+  bool was_merge_proven_ = false;  // E6: this replica had a proof in its last merge.
   UnreadableBlockList unreadable_blocks_;
   RetainedBlocks retained_blocks_;
   RevealedBlocks revealed_blocks_{unreadable_blocks_};
   OmittedBlocks omitted_blocks_;
+  EarlierWriters earlier_writers_{shard_.volumes, group_id_};
   DroppedWrites dropped_writes_;
   MirroredWrites mirrored_writes_;
   bool has_finished_copy_ = false;   // Since the last join.

@@ -41,7 +41,9 @@ VolumeTable::Change VolumeTable::apply_state(const pb::VolumeState& state) {
     }
     // A node that resumes an attachment may have another credential.
     if (is_new || *entry.principal != record.principal())
-      entry = {.volume_id = volume_id, .principal = std::make_unique<std::string>(record.principal())};
+      entry = {.volume_id = volume_id,
+               .principal = std::make_unique<std::string>(record.principal()),
+               .was_used_by_former_principal = entry.was_used()};
     entry.is_read_only = record.mode() == pb::ATTACHMENT_MODE_READ_ONLY;
     entry.can_read = record.can_read();
     entry.can_write = record.can_write();

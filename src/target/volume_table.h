@@ -33,6 +33,9 @@ struct AttachmentEntry {
   uint32_t access_generation = 0;
   uint64_t connection_id = 0;  // That used the attachment last (F2). Its principal has been checked.
   std::unique_ptr<const std::string> principal;
+  bool was_used_by_former_principal = false;
+
+  bool was_used() const { return connection_id != 0 || was_used_by_former_principal; }
 };
 
 class VolumeTable final : public VolumeCatalog {

@@ -7,13 +7,18 @@ import pytest
 
 from drive_support import link_blank_drive
 from frontend_support import connect_nbd
-from harness.known_issue import expect_defect, known_issue
 from harness.machine import wait_until
 from harness.media import erase_cluster
-from recovery_support import BLOCK_SIZE, MIB, check_pattern, write_pattern
+from recovery_support import BLOCK_SIZE, MIB, check_pattern, open_volume, write_pattern
 
 WRITTEN_BYTES = 24 * MIB
 REFUSED_BYTES = 16 * MIB
+
+
+def send_refused_write(handle):
+    with pytest.raises(nbd.Error) as error:
+        handle.pwrite(b"x" * REFUSED_BYTES, WRITTEN_BYTES)
+    assert error.value.errnum == errno.ENOSPC
 
 
 def fill_smaller_mirror(start_cluster):
@@ -25,9 +30,7 @@ def fill_smaller_mirror(start_cluster):
     server = cluster.serve(cluster.create_volume("data", "64M"))
     handle = connect_nbd(server.get_uri())
     write_pattern(handle, "data", WRITTEN_BYTES)
-    with pytest.raises(nbd.Error) as error:
-        handle.pwrite(b"x" * REFUSED_BYTES, WRITTEN_BYTES)
-    assert error.value.errnum == errno.ENOSPC
+    send_refused_write(handle)
     return cluster, server, handle
 
 
@@ -36,6 +39,12 @@ def list_applied_blocks(handle):
     blocks = [data[offset : offset + BLOCK_SIZE] for offset in range(0, REFUSED_BYTES, BLOCK_SIZE)]
     assert set(blocks) <= {bytes(BLOCK_SIZE), b"x" * BLOCK_SIZE}
     return {index for index, block in enumerate(blocks) if any(block)}
+
+
+def check_that_free_space_applies_no_block(handle):
+    applied_blocks = list_applied_blocks(handle)
+    handle.trim(WRITTEN_BYTES, 0)
+    assert list_applied_blocks(handle) == applied_blocks
 
 
 @pytest.mark.parametrize("target_id", ["target-1", "target-2"])
@@ -62,15 +71,25 @@ def test_refused_write_is_readable_and_has_no_effect_after_a_detach(start_cluste
     assert attached_blocks <= detached_blocks == list_applied_blocks(handle)
 
 
-@known_issue("reads of a fenced write fail if a full drive refuses its repair", is_strict=False)
 def test_refused_write_is_readable_after_a_preemption(start_cluster):
     cluster, _, _ = fill_smaller_mirror(start_cluster)
     handle = connect_nbd(cluster.serve("data", preempt=True).get_uri())
-    error_number = 0
-    try:
+    check_that_free_space_applies_no_block(handle)
+
+
+def test_refused_write_of_a_second_writer_is_readable_and_is_reverted_too(start_cluster):
+    cluster, server, handle = fill_smaller_mirror(start_cluster)
+    handle.shutdown()
+    assert server.terminate() == 0
+    with open_volume(cluster, "data") as handle:
+        send_refused_write(handle)
         list_applied_blocks(handle)
-    except nbd.Error as error:
-        error_number = error.errnum
-    assert error_number in (0, errno.ENOSPC)
-    with expect_defect():
-        assert error_number == 0
+    with open_volume(cluster, "data") as handle:
+        check_that_free_space_applies_no_block(handle)
+
+
+def test_fence_completes_between_cut_mirrors_of_which_one_is_full(start_cluster):
+    cluster, _, _ = fill_smaller_mirror(start_cluster)
+    cluster.network.cut([cluster.get_host("target-1")], [cluster.get_host("target-2")])
+    handle = connect_nbd(cluster.serve("data", preempt=True).get_uri())
+    check_pattern(handle, "data", WRITTEN_BYTES)

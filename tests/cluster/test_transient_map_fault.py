@@ -1,9 +1,12 @@
 """A map page of the last copy is corrupt for a while."""
 
+import pytest
+
 from drive_support import find_offset, flip_bit, get_map_page_offset, read_block
-from harness.known_issue import expect_defect, known_issue
+from harness.machine import wait_until
 from maintenance_support import wait_for_problem
-from recovery_support import check_volume, make_block, open_volume
+from operations_support import get_problems
+from recovery_support import BLOCK_SIZE, check_volume, make_block, open_volume
 from test_map_repair import LAST_BLOCK, VOLUME_BYTES, damage_map_page, find_damage, start_with_stored_maps
 
 
@@ -19,20 +22,44 @@ def test_salvage_keeps_the_blocks_of_a_page_whose_fault_has_ended(start_cluster)
     check_volume(cluster, "data", VOLUME_BYTES)
 
 
-@known_issue("blocks are marked as lost at once if their map page is unreadable on every drive")
-def test_only_copy_keeps_the_blocks_of_a_page_whose_fault_has_ended(start_cluster):
+def lose_first_page(start_cluster):
+    """Returns the cluster, and the offset of the flipped bit for each drive path."""
     cluster, target_ids = start_with_stored_maps(start_cluster, targets=2)
     offsets = {path: get_map_page_offset(path) + 24 for path in map(cluster.get_drive_path, target_ids)}
     for path, offset_bytes in offsets.items():
         flip_bit(path, offset_bytes)
     find_damage(cluster)
     wait_for_problem(cluster, cause="lost_blocks")
+    return cluster, offsets
+
+
+def wait_for_first_block(cluster):
+    with open_volume(cluster, "data") as handle:
+        wait_until(lambda: read_block(handle, 0) is not None, "the restored block", 30)
+        assert read_block(handle, 0) == make_block("data", 0)
+    wait_until(lambda: "lost_blocks" not in get_problems(cluster), "the other blocks")
+
+
+@pytest.mark.parametrize("drive_index", [0, 1])
+def test_only_copy_keeps_the_blocks_of_a_page_whose_fault_has_ended(start_cluster, drive_index):
+    cluster, offsets = lose_first_page(start_cluster)
+    flip_bit(*list(offsets.items())[drive_index])
+    wait_for_first_block(cluster)
+    check_volume(cluster, "data", VOLUME_BYTES)
+    cluster.verify_volume("data")
+
+
+def test_page_restores_only_the_blocks_that_are_still_lost_after_a_restart(start_cluster):
+    cluster, offsets = lose_first_page(start_cluster)
+    with open_volume(cluster, "data") as handle:
+        handle.pwrite(make_block("new", 1), BLOCK_SIZE)
+    cluster.run("cluster", "stop")
     for path, offset_bytes in offsets.items():
         flip_bit(path, offset_bytes)
+    cluster.start()
+    wait_for_first_block(cluster)
     with open_volume(cluster, "data") as handle:
-        block = read_block(handle, 0)
-    with expect_defect():
-        assert block == make_block("data", 0)
+        assert [read_block(handle, 1), read_block(handle, 2)] == [make_block("new", 1), make_block("data", 2)]
 
 
 def test_salvage_keeps_a_block_whose_fault_has_ended(start_cluster):

@@ -25,6 +25,9 @@ struct GroupFence {
   Epoch epoch{};
   boost::container::flat_map<uint64_t, SessionId> repairs;  // Outstanding, by repair id.
   bool is_out_of_space = false;
+  // F8: the epochs of the first and the last attempt of this fence that lacked space.
+  Epoch first_full_epoch{};
+  Epoch last_full_epoch{};
 };
 
 // What the metadata store holds of a volume. See metadata/volume_records.h.

@@ -38,6 +38,23 @@ pb::FencedGroups list_fenced_groups(const Volume& volume, uint64_t version) {
   return groups;
 }
 
+bool is_reader_fence(const Volume& volume, uint64_t version) {
+  return version == volume.running_fence_version && volume.running_fence_revision == 0;
+}
+
+// F8 reverts only the writes of earlier epochs, and only a second repair shows that it has reverted all.
+// Returns whether the fence needs another attempt for that.
+bool schedule_revert(ClusterState& state, Group& group, GroupFence& fence) {
+  if (group.get_active().replicas_size() != 2) return false;
+  if (fence.first_full_epoch == Epoch{}) {
+    fence.first_full_epoch = fence.epoch;
+    group.is_epoch_requested = true;
+    state.wake_group(group);
+  }
+  return std::exchange(fence.last_full_epoch, fence.epoch) <= fence.first_full_epoch &&
+         (group.needs_epoch() || fence.epoch != fence.first_full_epoch);
+}
+
 }  // namespace
 
 // Repair ids start at random, because results for an earlier leader can arrive on the same connection.
@@ -88,10 +105,12 @@ void VolumeReconciler::finish_repairs(Volume& volume, size_t group_index) {
     group.is_epoch_requested = true;
     state_.wake_group(group);
   }
-  const bool is_complete =
-      !fence.is_out_of_space ||
-      (!group.needs_epoch() && std::ranges::count(group.get_active().unrepaired_volume_ids(), volume_id) > 0);
-  if (is_complete) fence.completed_version = fence.running_version;
+  const bool is_revert_due = fence.is_out_of_space && !is_reader_fence(volume, fence.running_version) &&
+                             schedule_revert(state_, group, fence);
+  const bool is_complete = !fence.is_out_of_space ||
+                           (!is_revert_due && !group.needs_epoch() &&
+                            std::ranges::count(group.get_active().unrepaired_volume_ids(), volume_id) > 0);
+  if (is_complete) fence = {.completed_version = fence.running_version};
   reset_group_fence(fence);
   state_.wake_volume(volume);
 }
@@ -207,8 +226,7 @@ void VolumeReconciler::advance_fence(Volume& volume, size_t group_index, uint64_
   if (fence.epoch != Epoch{} || !group.is_serving() || confirmed_version < version) return;
   fence.running_version = version;
   fence.epoch = group.get_active_epoch();
-  const bool is_reader_fence = version == volume.running_fence_version && volume.running_fence_revision == 0;
-  if (!is_reader_fence) record_fence(state_, *volume.groups[group_index], volume.get_id());
+  if (!is_reader_fence(volume, version)) record_fence(state_, *volume.groups[group_index], volume.get_id());
   for (const ReplicaAssignment& assignment : group.assignments) {
     if (assignment.replica == nullptr) continue;
     pb::RepairRequest& request = *outbox_.get_update(*assignment.drive->shard).add_repairs();
@@ -223,7 +241,9 @@ void VolumeReconciler::advance_fence(Volume& volume, size_t group_index, uint64_
 
 void VolumeReconciler::reset_group_fence(GroupFence& fence) {
   for (const auto& [repair_id, session_id] : fence.repairs) repairs_.erase(repair_id);
-  fence = {.completed_version = fence.completed_version};
+  fence = {.completed_version = fence.completed_version,
+           .first_full_epoch = fence.first_full_epoch,
+           .last_full_epoch = fence.last_full_epoch};
 }
 
 void VolumeReconciler::cancel_fence(Volume& volume) {

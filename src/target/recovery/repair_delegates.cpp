@@ -35,6 +35,10 @@ bool RepairDelegates::is_delegate(VolumeId volume_id, const std::string& princip
   return entry != expiry_times_.end() && context_.agent.environment.get_time() < entry->second;
 }
 
+void RepairDelegates::record_no_space(VolumeId volume_id, const std::string& principal) {
+  if (is_delegate(volume_id, principal)) no_space_times_[volume_id] = context_.agent.environment.get_time();
+}
+
 Task<RunList> RepairDelegates::read_unsettled_runs(BlockRange range) {
   RunList runs;
   while (range.block_count > 0) {
@@ -53,12 +57,15 @@ Task<RunList> RepairDelegates::read_unsettled_runs(BlockRange range) {
 
 Task<Status> RepairDelegates::wait_for_repair(std::vector<BlockRange> ranges) {
   co_await additions_.wait();
+  const TimePoint start_time = context_.agent.environment.get_time();
   for (const BlockRange& range : ranges) {
     const RunList runs = co_await read_unsettled_runs(range);
     for (const BlockRun& run : runs) {
       for (;;) {
         const RunList remaining_runs = co_await read_unsettled_runs(get_run_range(range.segment, run));
         if (std::ranges::count(remaining_runs, run.version, &BlockRun::version) == 0) break;
+        const auto report = no_space_times_.find(range.segment.volume_id);
+        if (report != no_space_times_.end() && report->second >= start_time) co_return ErrorCode::kNoSpace;
         co_await sleep_for(context_.agent.environment, kPollInterval);
       }
     }

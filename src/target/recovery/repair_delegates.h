@@ -17,7 +17,10 @@ class RepairDelegates {
   // any.
   std::optional<pb::RepairDelegation> add_delegate(pb::RepairDelegation delegation);
   bool is_delegate(VolumeId volume_id, const std::string& principal) const;
+  // Ignored unless `principal` is a delegate.
+  void record_no_space(VolumeId volume_id, const std::string& principal);
   // Waits for a delegate, and until each version that is then unsettled in `ranges` is settled or replaced.
+  // Fails with kNoSpace once a delegate reports that.
   Task<Status> wait_for_repair(std::vector<BlockRange> ranges);
 
  private:
@@ -25,6 +28,7 @@ class RepairDelegates {
 
   ReplicaContext& context_;
   std::map<std::pair<VolumeId, std::string>, TimePoint> expiry_times_;  // By volume and principal.
+  std::map<VolumeId, TimePoint> no_space_times_;
   WaitQueue additions_;
 };
 

@@ -19,7 +19,7 @@ class WriteReverter {
   explicit WriteReverter(ReplicaContext& context)
       : context_(context), completions_(context.agent.environment), tasks_(context.agent.environment) {}
 
-  // Reverts nothing once `has_writer` holds: the zeros could supersede a write of that attachment. After a
+  // Reverts nothing while `has_writer` holds: the zeros could supersede a write of that attachment. After a
   // timeout or a cancellation, the work continues in the background.
   Task<> revert_volume(VolumeId volume_id, std::function<bool()> has_writer);
   bool refuses_repair(const SegmentId& segment, RunSpan runs) const;

@@ -48,6 +48,10 @@ class RecoveryTest : public testing::Test, public ScriptedCluster {
   void damage_first_map_page(int target_index) {
     simulation.run_for(10s);
     crash_target(target_index);
+    flip_first_map_page(target_index);
+    start_target(target_index);
+  }
+  void flip_first_map_page(int target_index) {
     sim::Disk& disk = *targets[target_index]->disks[0];
     for (const uint64_t offset_bytes : disk.list_written_pages()) {
       store::MapEntry extent;
@@ -55,7 +59,6 @@ class RecoveryTest : public testing::Test, public ScriptedCluster {
       if (extent.version.get_token() == make_token(Epoch{1}, 1) && extent.first_block == 0)
         disk.flip_bit(offset_bytes + 100);
     }
-    start_target(target_index);
   }
   std::string read_digest(int target_index) {
     RawRequest request = make_request(Opcode::kDigest, AttachmentId{}, 0, kMaxSegmentBlockCount);

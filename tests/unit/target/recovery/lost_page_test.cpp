@@ -1,0 +1,55 @@
+// R10: a map page of the only complete replica is intact again after its blocks were marked as lost.
+#include "unit/target/recovery/recovery_fixture.h"
+
+namespace twinblock::test {
+namespace {
+
+using testing::ElementsAre;
+
+class LostPageTest : public RecoveryTest {
+ protected:
+  LostPageTest() {
+    pb::ControlMessage message;
+    message.mutable_leadership()->set_term(1);
+    message.mutable_leadership()->set_feature_level(2);
+    targets[0]->channel->send(message);
+    simulation.run_for(1s);
+    write({0, 1}, make_write(0, take_version(), 'a', 2));
+    write({0, 1}, make_write(2, take_version(), 0));
+    for (uint32_t block = 4; block < 1024; block += 64)
+      write({0, 1}, make_write(block, take_version(), 'b', 64));
+    damage_first_map_page(0);
+    activate_epoch({{0}, {2, 2}});
+    EXPECT_EQ(read_block(0, 0), "not ready");
+    activate_epoch({{0}, {2, 2}});
+    simulation.run_for(10s);
+    EXPECT_EQ(read_block(0, 0), "lost");
+    flip_first_map_page(0);
+  }
+  void detach_writers() {
+    volume.mutable_attachments()->DeleteSubrange(0, 2);
+    publish_volume();
+    simulation.run_for(60s);
+  }
+};
+
+TEST_F(LostPageTest, RestoresEveryKindOfBlockButNoOverwrittenOne) {
+  write({0, 2}, make_write(1, make_version(make_token(Epoch{3}, 1), 0), 'n'));
+  detach_writers();
+  for (const int index : {0, 2})
+    EXPECT_THAT(read_blocks(index, {0, 1, 2, 3, 100}), ElementsAre("a", "n", "zero", "zero", "b"));
+}
+
+TEST_F(LostPageTest, AcknowledgesNoWriteThatTheRestoredBlockWouldHide) {
+  simulation.run_for(60s);
+  RawRequest request = make_write(0, take_version(), 'n');
+  for (const Opcode opcode : {Opcode::kWrite, Opcode::kRepairWrite}) {
+    request.header.opcode = opcode;
+    EXPECT_EQ(call(0, request).header.code, ErrorCode::kDataLoss);
+  }
+  detach_writers();
+  EXPECT_EQ(read_block(0, 0), "a");
+}
+
+}  // namespace
+}  // namespace twinblock::test
