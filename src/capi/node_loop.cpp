@@ -14,8 +14,6 @@ namespace {
 
 // Longer than a typical IO. Waking a sleeping thread would take about as long as the IO itself.
 constexpr Duration kSpinTime = 200us;
-// Only a callback that blocks delays a pause or a halt. It may be waiting for the thread that forks or exits.
-constexpr Duration kHaltTimeout = 5s;
 constexpr Duration kHaltCheckInterval = 100ms;
 
 Status make_exit_error() {
@@ -56,17 +54,7 @@ class NodeLoop::Completion {
 Result<std::unique_ptr<NodeLoop>> NodeLoop::create(const NodeConfig& config, bool has_own_thread) {
   auto loop = std::make_unique<NodeLoop>();
   loop->has_own_thread_ = has_own_thread;
-  if (!has_own_thread) {
-    TWINBLOCK_RETURN_IF_ERROR(loop->create_state(config));
-    return loop;
-  }
-  Completion startup;
-  try {
-    loop->thread_ = std::thread(&NodeLoop::run_thread, loop.get(), std::cref(config), std::ref(startup));
-  } catch (const std::system_error& error) {
-    return make_system_error(error.code().value(), "create the thread of the event loop");
-  }
-  TWINBLOCK_RETURN_IF_ERROR(startup.wait(loop->is_halted_));
+  TWINBLOCK_RETURN_IF_ERROR(has_own_thread ? loop->start_thread(config) : loop->create_state(config));
   loop->process_hook_.emplace(ProcessHook::Functions{std::bind_front(&NodeLoop::pause_thread, loop.get()),
                                                      std::bind_front(&NodeLoop::resume_thread, loop.get()),
                                                      std::bind_front(&NodeLoop::halt_thread, loop.get())});
@@ -102,6 +90,16 @@ Status NodeLoop::create_state(const NodeConfig& config) {
   return {};
 }
 
+Status NodeLoop::start_thread(const NodeConfig& config) {
+  Completion startup;
+  try {
+    thread_ = std::thread(&NodeLoop::run_thread, this, std::cref(config), std::ref(startup));
+  } catch (const std::system_error& error) {
+    return make_system_error(error.code().value(), "create the thread of the event loop");
+  }
+  return startup.wait(is_halted_);
+}
+
 void NodeLoop::run_thread(const NodeConfig& config, Completion& startup) {
   sigset_t signals;
   sigfillset(&signals);
@@ -116,10 +114,22 @@ void NodeLoop::run_thread(const NodeConfig& config, Completion& startup) {
   state_.reset();
 }
 
+std::unique_lock<std::timed_mutex> NodeLoop::lock_activity() {
+  std::unique_lock lock(activity_mutex_, std::try_to_lock);
+  if (lock.owns_lock()) return lock;
+  is_paused_ = true;
+  lock.lock();
+  is_paused_ = false;
+  is_paused_.notify_one();
+  return lock;
+}
+
 void NodeLoop::pause_thread() {
   if (is_halted_ || is_loop_thread()) return;
   // Otherwise successive forks could keep the loop from running at all.
   is_paused_.wait(true);
+  pause_lock_ = std::unique_lock(activity_mutex_, std::try_to_lock);
+  if (pause_lock_.owns_lock()) return;
   post([this, resume_count = resume_count_.load()] {
     if (resume_count_ != resume_count) return;
     is_paused_ = true;
@@ -140,6 +150,7 @@ void NodeLoop::resume_thread() {
 }
 
 void NodeLoop::halt_thread() {
+  if (!has_own_thread_) return;
   if (is_loop_thread()) {
     is_halted_ = true;
     return;
@@ -184,6 +195,7 @@ Status NodeLoop::run_blocking(const std::function<Task<Status>()>& create_task) 
   if (has_own_thread_) {
     post(std::cref(spawn_task));
   } else {
+    const auto lock = lock_activity();
     spawn_task();
     while (!completion.is_complete()) state_->environment->run_once(kNoDeadline);
     state_->environment->signal_wait_descriptor();
@@ -195,6 +207,7 @@ Result<size_t> NodeLoop::poll(TimePoint deadline) {
   if (has_own_thread_)
     return Status(ErrorCode::kInvalidArgument, "twinblock_poll requires TWINBLOCK_THREADING_CALLER");
   TWINBLOCK_RETURN_IF_ERROR(check_caller(true));
+  const auto lock = lock_activity();
   callback_count_ = 0;
   do {
     state_->environment->run_once(deadline);

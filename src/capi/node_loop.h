@@ -34,8 +34,7 @@ class NodeLoop {
   void start_task(Function create_task) {
     if (!is_loop_thread())
       return post([this, create_task = std::move(create_task)]() mutable { spawn(create_task()); });
-    std::unique_lock lock(activity_mutex_, std::defer_lock);
-    if (has_own_thread_ && is_in_callback_) lock.lock();
+    const auto lock = lock_activity();
     spawn(create_task());
     if (!is_in_callback_) state_->environment->signal_wait_descriptor();
   }
@@ -52,10 +51,10 @@ class NodeLoop {
   template <typename Function>
   void run_application_callback(Function callback) {
     is_in_callback_ = true;
-    if (has_own_thread_) activity_mutex_.unlock();
+    activity_mutex_.unlock();
     callback();
     TWINBLOCK_CHECK(!is_inherited() && "a child that was forked inside a callback must not return from it");
-    if (has_own_thread_) activity_mutex_.lock();
+    lock_activity().release();
     is_in_callback_ = false;
     ++callback_count_;
   }
@@ -73,7 +72,9 @@ class NodeLoop {
   // Unlike std::thread::id, it is not reused after the thread has ended.
   static uint64_t get_unique_thread_id();
   Status create_state(const NodeConfig& config);
+  Status start_thread(const NodeConfig& config);
   void run_thread(const NodeConfig& config, Completion& startup);
+  std::unique_lock<std::timed_mutex> lock_activity();
   void pause_thread();
   void resume_thread();
   void halt_thread();
@@ -88,7 +89,7 @@ class NodeLoop {
   bool is_in_callback_ = false;
   size_t callback_count_ = 0;
   std::atomic<bool> is_halted_ = false;
-  // The library's thread holds it except in the application's callbacks and while it is paused.
+  // The loop's thread holds it while it runs the library's code and is not paused.
   std::timed_mutex activity_mutex_;
   std::unique_lock<std::timed_mutex> pause_lock_;
   std::atomic<uint32_t> resume_count_ = 0;

@@ -10,6 +10,7 @@ Result<std::unique_ptr<NodeLoop>> create_loop(const twinblock_node_options& opti
     return make_error(ErrorCode::kInvalidArgument, "unknown threading {}", threading);
   }
   if (options.node_name != nullptr) TWINBLOCK_RETURN_IF_ERROR(validate_name("node", options.node_name));
+  const auto fork_lock = delay_forks();
   const auto config = load_node_config(options.cluster_path != nullptr ? options.cluster_path : "",
                                        options.node_name != nullptr ? options.node_name : "");
   if (!config.is_ok()) return config.get_status();
@@ -33,8 +34,10 @@ twinblock_status twinblock_open_node(const twinblock_node_options* options, twin
 twinblock_status twinblock_close_node(twinblock_node* node) {
   if (node == nullptr) return TWINBLOCK_OK;
   if (const Status status = node->loop->check_caller(true); !status.is_ok()) return report_status(status);
+  const Status status = node->loop->run_blocking([node] { return detach_all_volumes(*node); });
+  const auto fork_lock = delay_forks();
   const std::unique_ptr<twinblock_node> owner(node);
-  return report_status(node->loop->run_blocking([node] { return detach_all_volumes(*node); }));
+  return report_status(status);
 }
 
 twinblock_status twinblock_poll(twinblock_node* node, int64_t timeout_us, size_t* callback_count) {

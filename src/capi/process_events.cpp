@@ -4,6 +4,7 @@
 #include <pthread.h>
 
 #include <cstdlib>
+#include <memory>
 #include <mutex>
 
 #include "base/status.h"
@@ -13,6 +14,10 @@ namespace twinblock {
 namespace {
 
 struct ProcessState {
+  // A waiting fork holds it, so that overlapping calls of delay_forks() cannot starve the fork.
+  std::mutex admission_mutex;
+  std::shared_timed_mutex fork_mutex;
+  std::unique_lock<std::shared_timed_mutex> fork_lock;
   std::mutex mutex;
   std::list<ProcessHook::Functions> hooks;
   uint64_t fork_generation = 0;  // Changes only while the process has one thread.
@@ -25,9 +30,16 @@ void reset_after_fork() {
   ++process_state->fork_generation;
   process_state->hooks.clear();
   process_state->mutex.unlock();
+  // Only the thread id of the parent could unlock it.
+  std::construct_at(&process_state->fork_mutex);
+  process_state->fork_lock.release();
+  process_state->admission_mutex.unlock();
 }
 
 void pause_loops() {
+  process_state->admission_mutex.lock();
+  process_state->fork_lock =
+      std::unique_lock(process_state->fork_mutex, std::chrono::system_clock::now() + kHaltTimeout);
   process_state->mutex.lock();
   for (const auto& hook : process_state->hooks) hook.pause();
 }
@@ -35,6 +47,8 @@ void pause_loops() {
 void resume_loops() {
   for (const auto& hook : process_state->hooks) hook.resume();
   process_state->mutex.unlock();
+  process_state->fork_lock = {};
+  process_state->admission_mutex.unlock();
 }
 
 void disconnect_logger_at_exit() {
@@ -63,6 +77,11 @@ void disconnect_logger_at_exit() {
 }  // namespace
 
 uint64_t get_fork_generation() { return process_state->fork_generation; }
+
+std::shared_lock<std::shared_timed_mutex> delay_forks() {
+  const std::lock_guard lock(process_state->admission_mutex);
+  return std::shared_lock(process_state->fork_mutex);
+}
 
 ProcessHook::ProcessHook(Functions functions) {
   const std::lock_guard lock(process_state->mutex);

@@ -4,11 +4,21 @@
 #include <cstdint>
 #include <functional>
 #include <list>
+#include <shared_mutex>
+
+#include "base/time.h"
 
 namespace twinblock {
 
+// Only a callback that blocks delays a pause or a halt. It may be waiting for the thread that forks or exits.
+constexpr Duration kHaltTimeout = 5s;
+
 // Differs between a process and each child that it forks.
 uint64_t get_fork_generation();
+
+// Delays fork() for as long as the lock is held. For the creation and destruction of a node, which take
+// OpenSSL's locks while no ProcessHook covers them.
+[[nodiscard]] std::shared_lock<std::shared_timed_mutex> delay_forks();
 
 // Connects the thread of an event loop to fork() and exit(). A forked child does not call the functions of
 // its parent, and must not destroy their hooks.

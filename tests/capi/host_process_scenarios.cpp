@@ -14,6 +14,12 @@
 namespace twinblock {
 namespace {
 
+int count_failed_children() {
+  int failure_count = 0;
+  for (int wait_status = 0; wait(&wait_status) > 0;) failure_count += wait_status != 0 ? 1 : 0;
+  return failure_count;
+}
+
 // The parent's event loop is in its first handshake during these forks.
 [[noreturn]] void fork_workers_after_opening_a_node() {
   const Node node({.node_name = "parent"});
@@ -23,14 +29,51 @@ namespace {
     Node worker({.node_name = "worker", .threading = TWINBLOCK_THREADING_CALLER});
     _exit(Volume(worker, "data", kShared).flush());
   }
-  int failure_count = 0;
-  for (int wait_status = 0; wait(&wait_status) > 0;) failure_count += wait_status != 0 ? 1 : 0;
-  _exit(failure_count);
+  _exit(count_failed_children());
 }
 
 TEST(Library, ChildrenForkedDuringAHandshakeOpenNodes) {
   for (int count = 0; count < 15; ++count)
     ASSERT_EXIT(fork_workers_after_opening_a_node(), testing::ExitedWithCode(0), "");
+}
+
+TEST(Library, ChildrenForkedBesideOpeningThreadsOpenNodes) {
+  const auto reopen_node = [](const std::stop_token& stop, twinblock_threading threading) {
+    for (int count = 1; !stop.stop_requested(); ++count) {
+      Node node({.node_name = "parent", .threading = threading});
+      if (count % 8 == 0) EXPECT_EQ(Volume(node, "data", kShared).flush(), TWINBLOCK_OK);
+    }
+  };
+  std::array<std::jthread, 6> threads;
+  for (size_t index = 0; index < threads.size(); ++index)
+    threads.at(index) =
+        std::jthread(reopen_node, index % 2 == 0 ? TWINBLOCK_THREADING_LIBRARY : TWINBLOCK_THREADING_CALLER);
+  const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(5);
+  while (std::chrono::steady_clock::now() < deadline) {
+    for (int count = 0; count < 4; ++count) {
+      if (fork() != 0) continue;
+      alarm(30);
+      const Node worker({.node_name = "worker"});
+      _exit(0);
+    }
+    ASSERT_EQ(count_failed_children(), 0);
+  }
+}
+
+TEST(Library, ForkDoesNotWaitForThePollOfAnotherThread) {
+  std::atomic<bool> is_polling = false;
+  const std::jthread poller([&] {
+    Node node({.node_name = "parent", .threading = TWINBLOCK_THREADING_CALLER});
+    is_polling = true;
+    EXPECT_EQ(twinblock_poll(node.get_handle(), 3'000'000, nullptr), TWINBLOCK_OK);
+    is_polling = false;
+  });
+  while (!is_polling) std::this_thread::yield();
+  for (int count = 0; count < 10; ++count) {
+    if (fork() == 0) _exit(0);
+    wait(nullptr);
+  }
+  EXPECT_TRUE(is_polling);
 }
 
 TEST(Library, IoContinuesDuringSuccessiveForks) {

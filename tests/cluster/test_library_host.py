@@ -10,6 +10,8 @@ from test_library import run_program, run_scenario
     "scenario",
     [
         "ChildrenForkedDuringAHandshakeOpenNodes",
+        "ChildrenForkedBesideOpeningThreadsOpenNodes",
+        "ForkDoesNotWaitForThePollOfAnotherThread",
         "IoContinuesDuringSuccessiveForks",
         "LogsAfterTheProgramDropsItsLogger",
         "RefusesAThreadWithAReusedId",
