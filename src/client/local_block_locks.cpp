@@ -21,17 +21,17 @@ LocalBlockLocks::Lock::Lock(LocalBlockLocks& table, const IoContext& io, const B
       grant_(io.get_environment()) {
   table.locks_.push_back(*this);
   table.exclusive_count_ += is_exclusive ? 1 : 0;
-  is_granted_ = table.exclusive_count_ == 0 || !is_blocked();
+  if (table.exclusive_count_ > 0) blocker_ = find_blocker_before(*this);
 }
 
 LocalBlockLocks::Lock::~Lock() {
-  unlink();
   if (table_.exclusive_count_ == 0) return;
   table_.exclusive_count_ -= is_exclusive_ ? 1 : 0;
-  for (Lock& other : table_.locks_) {
-    if (other.is_granted_ || !has_conflict(other) || other.is_blocked()) continue;
-    other.is_granted_ = true;
-    other.grant_.notify_one();
+  // Each search continues where the last one ended, so a waiting lock visits every earlier one only once.
+  for (auto later = std::next(table_.locks_.iterator_to(*this)); later != table_.locks_.end(); ++later) {
+    if (later->blocker_ != this) continue;
+    later->blocker_ = later->find_blocker_before(*this);
+    if (later->is_granted()) later->grant_.notify_one();
   }
 }
 
@@ -39,11 +39,11 @@ bool LocalBlockLocks::Lock::has_conflict(const Lock& other) const {
   return (is_exclusive_ || other.is_exclusive_) && is_overlapping(range_, other.range_);
 }
 
-bool LocalBlockLocks::Lock::is_blocked() const {
-  for (auto earlier = table_.locks_.begin(); &*earlier != this; ++earlier) {
-    if (has_conflict(*earlier)) return true;
+const LocalBlockLocks::Lock* LocalBlockLocks::Lock::find_blocker_before(const Lock& end) const {
+  for (auto earlier = table_.locks_.iterator_to(end); earlier != table_.locks_.cbegin();) {
+    if (has_conflict(*--earlier)) return &*earlier;
   }
-  return false;
+  return nullptr;
 }
 
 void LocalBlockLocks::Lock::merge_waiting_updates(MutableByteSpan block) {
@@ -70,7 +70,7 @@ void LocalBlockLocks::Lock::complete_merged_updates() {
 }
 
 Task<Status> LocalBlockLocks::Lock::wait_for_grant() {
-  while (!is_granted_) {
+  while (!is_granted()) {
     if (io_.has_expired())
       co_return Status(ErrorCode::kTimeout, "IO timed out behind a write to the same block");
     co_await grant_.wait(io_.get_deadline());

@@ -18,7 +18,7 @@ class LocalBlockLocks {
     Lock& operator=(const Lock&) = delete;
     ~Lock();
 
-    bool is_granted() const { return is_granted_; }
+    bool is_granted() const { return blocker_ == nullptr; }
     Task<Status> wait_for_grant();
 
     // For the granted lock of an `update`: applies the partial writes that wait directly behind it to
@@ -32,13 +32,13 @@ class LocalBlockLocks {
 
    private:
     bool has_conflict(const Lock& other) const;
-    bool is_blocked() const;
+    const Lock* find_blocker_before(const Lock& end) const;
 
     LocalBlockLocks& table_;
     const IoContext& io_;
     BlockRange range_;
     bool is_exclusive_;
-    bool is_granted_ = false;
+    const Lock* blocker_ = nullptr;  // The last earlier lock that conflicts.
     bool is_update_complete_ = false;
     const BlockUpdate* update_;
     uint64_t merge_id_ = 0;  // Equal for the updates of one write.
