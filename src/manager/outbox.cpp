@@ -186,14 +186,11 @@ void Outbox::update_limit_shares(const Volume& volume) {
 
 // An idle or abandoned attachment gets the share that it would have if all were active, to start with.
 void Outbox::send_limit_shares(const Volume& volume) {
-  const size_t active_count = std::ranges::count_if(volume.attachments, [](const Attachment* attachment) {
-    return !attachment->is_idle && !attachment->is_abandoned;
-  });
+  const size_t active_count = std::ranges::count_if(volume.attachments, &Attachment::takes_limit_share);
   for (Attachment* attachment : volume.attachments) {
     Node* node = attachment->node;
     if (node == nullptr || node->protocol_version < kDeltaProtocolVersion) continue;
-    const uint32_t share_count =
-        attachment->is_idle || attachment->is_abandoned ? volume.attachments.size() : active_count;
+    const uint32_t share_count = attachment->takes_limit_share() ? active_count : volume.attachments.size();
     if (std::exchange(attachment->limit_share_count, share_count) == share_count) continue;
     node->changed_limit_shares.insert(attachment->id);
     if (attachment->is_idle) {

@@ -34,10 +34,13 @@ struct Attachment {
   TimePoint answered_query_time;
   bool is_abandoned = false;  // No manager or target hears from its node, so it takes no share of the limits.
   bool is_idle = false;       // See AttachmentActivity. False unless its node has said so.
+  bool may_be_active = false;      // Only targets hear from its node, so is_idle may be outdated.
   uint32_t limit_share_count = 0;  // The last that was queued for its node's session.
   // F7. The state version of the last change of its access, until its node confirms it. Otherwise 0.
   uint64_t unconfirmed_access_version = 0;
   uint64_t peer_fence_version = 0;  // Of the last fence that may end another attachment of the volume.
+
+  bool takes_limit_share() const { return !is_abandoned && (!is_idle || may_be_active); }
 };
 
 // One registration of a client node.

@@ -460,19 +460,21 @@ void AttachmentRegistry::reject_unknown_attachments(Node& node) {
   });
 }
 
-// A node that only the targets hear from keeps using its share.
+// A node that only the targets hear from keeps using its share, or starts to use it without a report.
 void AttachmentRegistry::update_abandoned_attachments() {
   std::erase_if(unheard_attachments_, [&](AttachmentId id) {
     Attachment& attachment = state_.attachments.at(id);
     const bool is_heard = attachment.node != nullptr && !attachment.node->is_silent;
-    const bool takes_share = attachment.volume->has_limits() && !attachment.is_idle;
-    const bool is_silent =
-        !is_heard && takes_share && poll_silence(attachment, kNodeSilenceThreshold, kQueryInterval);
+    const bool is_silent = !is_heard && attachment.volume->has_limits() &&
+                           poll_silence(attachment, kNodeSilenceThreshold, kQueryInterval);
     const bool is_heard_by_target =
         state_.get_time() - attachment.last_target_contact_time < kNodeSilenceThreshold;
     const bool is_abandoned = is_silent || (attachment.is_abandoned && !is_heard && !is_heard_by_target);
-    if (std::exchange(attachment.is_abandoned, is_abandoned) != is_abandoned)
+    const bool may_be_active = !is_heard && (attachment.may_be_active || is_heard_by_target);
+    if (attachment.is_abandoned != is_abandoned || attachment.may_be_active != may_be_active)
       outbox_.update_limit_shares(*attachment.volume);
+    attachment.is_abandoned = is_abandoned;
+    attachment.may_be_active = may_be_active;
     return is_heard;
   });
 }

@@ -72,6 +72,21 @@ TEST_F(SilentNodeTest, ReaderThatOnlyTargetsHearRegainsItsShareAfterAPause) {
   EXPECT_LT(count_writes(writer, 1s), 65);
 }
 
+TEST_F(SilentNodeTest, IdleReaderThatResumesWithoutAManagerTakesItsShare) {
+  Client& reader = attach_active_reader();
+  Client& writer = attach(pb::ATTACHMENT_MODE_EXCLUSIVE);
+  count_writes(writer, 4s);
+  fabric_.partition(reader.process, manager_process_);
+  for (int count = 0; count < 5; ++count) {
+    read_bytes(reader, 0);
+    count_writes(writer, 1s);
+  }
+  EXPECT_LT(count_writes(writer, 1s), 65);
+  fabric_.heal();
+  count_writes(writer, 15s);
+  EXPECT_NEAR(count_writes(writer, 1s), 100, 5);
+}
+
 TEST_F(SilentNodeTest, AttachmentWhoseReplyWasLostEnds) {
   Client& client = attach(pb::ATTACHMENT_MODE_READ_ONLY);
   metadata_.latency = 100ms;
