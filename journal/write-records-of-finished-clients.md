@@ -24,3 +24,6 @@ Another tester, also a model, got `EIO` on a shared export from successive jobs 
 Only the exit of a direct client removed such records: fio had not exited, and the pipe made `nbdsh` a possible proxy. libnbd completes a request as it reads the
 reply, so the close of a direct libnbd client now confirms the replies that it has read, and that pipe is ignored. Other programs may buffer a reply and drop it,
 so their records stay. `tests/cluster/test_libnbd_clients.py` shows both cases.
+
+**Not fixed.** A daemon that cannot inspect fio, as in a container, still fails those writes on a shared export. It cannot tell fio from a proxy that has dropped a reply,
+[whose resend](nbd-server-taken-for-client.md#why-no-rule-serves) would replace another node's write. That case is an expected failure.

@@ -144,8 +144,8 @@ ConnectionBudget::Usage Connection::measure_usage() {
 // The requests of another export can hold the whole budget for any time, if they wait for a volume's limit.
 bool Connection::is_exempt_from_budget() const {
   if (session_) return session_->get_export().get_buffered_bytes() < kMaxIoSizeBytes;
-  const bool is_in_handshake = close_timer_.is_armed();
-  return is_in_handshake && stream_->get_queued_bytes() == 0;
+  // A handshake or an NVMe admin queue, whose Keep Alive must be read.
+  return !is_closed() && stream_->get_queued_bytes() == 0;
 }
 
 bool Connection::has_capacity() const {

@@ -2,10 +2,11 @@
 
 import contextlib
 import struct
+import time
 from concurrent.futures import ThreadPoolExecutor
 from queue import SimpleQueue
 
-from frontend_support import Daemon
+from frontend_support import HOST_NQN, Daemon
 from harness.machine import get_memory_mib
 from nvme_queue_support import NvmeQueue, connect_queues, serve_nvme
 from pipelined_nbd_support import BLOCK_SIZE, MIB, READ, WRITE, PipelinedNbdClient
@@ -41,6 +42,30 @@ def test_reads_that_wait_for_a_limit_stall_no_other_export(cluster):
     for client in clients:
         client.send_request(READ, 0, 32 * MIB)
     assert PipelinedNbdClient(daemon.socket_path).read_bytes() == bytes(BLOCK_SIZE)
+
+
+def test_reads_that_wait_for_limits_stall_no_nvme_admin_queue(cluster, monkeypatch):
+    read, keep_alive = 2, 0x18
+    monkeypatch.setattr("queues.HOST_NQN", HOST_NQN)
+    daemon = Daemon(cluster)
+    queues = []
+    # Each holds 32 MiB or more of the server's 1 GiB.
+    for index in range(36):
+        name = cluster.create_volume(f"volume-{index}", "1M")
+        cluster.run("volume", "update", name, bandwidth_limit="16K")
+        export = daemon.attach(name)
+        address = int(export["nvme_address"].rpartition(":")[2]), export["subsystem_nqn"]
+        start_time = time.monotonic()
+        admin_queue = NvmeQueue(*address, 0, 0xFFFF)
+        queue = NvmeQueue(*address, 1, admin_queue.controller_id)
+        queues += [admin_queue, queue]
+        for command_id in range(100, 132):
+            queue.inboxes[command_id] = SimpleQueue()
+            queue.send_bytes(
+                queue.encode_command(command_id, read, queue.encode_range(0, MIB), read_size=MIB)
+            )
+        assert queues[0].execute_command(keep_alive, (0, 0, 0), namespace_id=0)[0] == "ok"
+        assert time.monotonic() - start_time < 15  # A read takes 64 s.
 
 
 def test_full_queues_of_deallocations_take_bounded_memory(cluster):

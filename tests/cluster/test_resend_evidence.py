@@ -185,9 +185,9 @@ def test_successive_clients_of_an_nbd_server_can_restore_earlier_data(cluster, d
     assert daemon.attach("volume")["nbd_export"] == "volume"
 
 
-def serve_in_pid_namespace(cluster):
+def serve_in_pid_namespace(cluster, mode="exclusive"):
     path = cluster.work_directory / "isolated.sock"
-    command = [TWINBLOCK, "serve", cluster.create_volume("volume"), "--nbd", path]
+    command = [TWINBLOCK, "serve", cluster.create_volume("volume"), "--nbd", path, "--mode", mode]
     server = cluster.spawn("serve", ["unshare", "--pid", "--kill-child", "--mount-proc", *command])
     wait_until(server.stdout_path.read_text, "the endpoints")
     server.socket_path = path
@@ -198,6 +198,15 @@ def test_client_that_the_daemon_cannot_inspect_can_restore_earlier_data(cluster)
     server = serve_in_pid_namespace(cluster)
     assert PipelinedNbdClient(server.socket_path).write_bytes(OLD_BLOCK) == 0
     assert read_and_overwrite(server).write_bytes(OLD_BLOCK) == 0
+
+
+@known_issue("on a shared export, a client that the daemon cannot inspect must send NBD_CMD_DISC")
+def test_client_that_the_daemon_cannot_inspect_can_restore_earlier_data_of_a_shared_export(cluster):
+    server = serve_in_pid_namespace(cluster, "shared")
+    assert PipelinedNbdClient(server.socket_path).write_bytes(OLD_BLOCK) == 0
+    error_number = read_and_overwrite(server).write_bytes(OLD_BLOCK)
+    with expect_defect():
+        assert error_number == 0
 
 
 @known_issue("the read of a reply by a proxy that the daemon cannot inspect counts as its client's")
