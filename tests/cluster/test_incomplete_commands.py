@@ -1,5 +1,6 @@
 """Commands that cannot complete say so, and can be repeated."""
 
+from harness.machine import wait_until
 from maintenance_support import block_copies, pause_until_down, start_with_one_group
 from operations_support import assert_refused, issue_credential
 
@@ -19,6 +20,29 @@ def test_revocation_fails_while_all_replicas_of_a_group_lack_it(start_cluster):
 
 def test_stop_fails_if_its_command_leaves_the_target_running(cluster):
     assert_refused(cluster.run("target", "stop", "target-1", exec="true", check=False), "still runs")
+
+
+def test_replacement_can_be_repeated_after_a_failed_reload_of_a_target_with_relative_paths(start_cluster):
+    cluster, (target_id, _) = start_with_one_group(start_cluster, targets=3)
+    drive_uuid = cluster.get_target_status(target_id)["drives"][0]["uuid"]
+    cluster.kill(target_id)
+    run_command = [cluster.binary_path, "target", "run", "--config", "config.toml"]
+    process = cluster.spawn(target_id, ["env", "--chdir", cluster.directory / target_id, *run_command])
+    wait_until(
+        lambda: cluster.get_target_status(target_id)["drives"][0]["path"] == "drive-1.img", "the target"
+    )
+    command = [
+        "drive",
+        "replace",
+        target_id,
+        drive_uuid,
+        cluster.get_drive_path(target_id, 2),
+        "--size",
+        "256M",
+    ]
+    assert_refused(cluster.run(*command, reload_exec="false", check=False), "command failed")
+    cluster.run(*command, reload_exec=f"kill -HUP {process.pid}")
+    assert [drive["path"] for drive in cluster.get_target_status(target_id)["drives"]] == ["drive-2.img"]
 
 
 def test_interrupted_replacement_can_be_repeated(start_cluster):
