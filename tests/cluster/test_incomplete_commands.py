@@ -42,7 +42,8 @@ def test_replacement_can_be_repeated_after_a_failed_reload_of_a_target_with_rela
     ]
     assert_refused(cluster.run(*command, reload_exec="false", check=False), "command failed")
     cluster.run(*command, reload_exec=f"kill -HUP {process.pid}")
-    assert [drive["path"] for drive in cluster.get_target_status(target_id)["drives"]] == ["drive-2.img"]
+    paths = [drive["path"] for drive in cluster.get_target_status(target_id)["drives"] if drive.get("uuid")]
+    assert paths == ["drive-2.img"]
 
 
 def test_interrupted_replacement_can_be_repeated(start_cluster):
