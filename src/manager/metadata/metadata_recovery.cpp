@@ -94,14 +94,17 @@ class MetadataRecovery final : public TermHandler {
       metadata.cluster.set_may_lack_volumes(metadata.cluster.has_unknown_drives() &&
                                             !check_completeness(evidence, metadata).is_ok());
       metadata.cluster.set_recovery_key(request.idempotency_key());
+      // A shard can disconnect during a commit.
+      std::vector<Mutation> records = encode_records(evidence, metadata);
+      const size_t shard_count = shards_.size();
       // An interrupted commit must not leave a mixture of old and new records in use.
       TWINBLOCK_CO_RETURN_IF_ERROR(co_await commit_cluster(context_.store, cluster_));
       // The cluster record, which ends the refusal, has a commit of its own after all the others.
-      TWINBLOCK_CO_RETURN_IF_ERROR(co_await context_.store.commit(encode_records(evidence, metadata)));
+      TWINBLOCK_CO_RETURN_IF_ERROR(co_await context_.store.commit(std::move(records)));
       TWINBLOCK_CO_RETURN_IF_ERROR(co_await commit_cluster(context_.store, metadata.cluster));
       mark_coverage("manager_metadata_recovered");
       pb::ControlMessage reply;
-      reply.mutable_admin_reply()->set_message(describe_result(metadata, shards_.size()));
+      reply.mutable_admin_reply()->set_message(describe_result(metadata, shard_count));
       callback(std::move(reply));
       co_return Status();
     }

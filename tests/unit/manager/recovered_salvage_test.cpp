@@ -47,6 +47,26 @@ TEST_F(RecoveredSalvageTest, SalvageWaitsForAFormerReplicaThatTheRecoveryMissed)
   EXPECT_EQ(get_complete_epoch(start_salvage()), 1);
 }
 
+TEST_F(RecoveredSalvageTest, FormerReplicaThatCrashesDuringTheCommitStaysACompleteSource) {
+  stop_first_replica(5);
+  crash_manager(0);
+  first->start();
+  metadata.content.clear();
+  start_manager_process(0);
+  simulation.run_for(10s);
+  bool has_committed = false;
+  metadata.transaction_observer = [&] { has_committed = true; };
+  const auto recovery = start_task(call_admin("recover_metadata {}"));
+  ASSERT_TRUE(simulation.run_until([&] { return has_committed; }, 10s));
+  metadata.transaction_observer = nullptr;
+  first->crash();
+  ASSERT_TRUE(wait_for_success(recovery));
+  simulation.run_for(10s);
+  second->crash();
+  start_targets({first});
+  EXPECT_EQ(get_complete_epoch(start_salvage()), 1);
+}
+
 TEST_F(RecoveredSalvageTest, UnmirroredWritesAreKept) {
   stop_first_replica(2);
   start_targets({first, &add_target()});
