@@ -98,6 +98,15 @@ Duration ClientMachine::get_excluded_time(Duration start_time, Duration end_time
   return total;
 }
 
+Duration ClientMachine::get_latency(const history::Operation& operation) const {
+  Duration start_time(operation.invoke_ns);
+  if (const auto entry = latency_start_times_.find(&operation); entry != latency_start_times_.end())
+    start_time = std::max(start_time, entry->second);
+  const Duration end_time(operation.response_ns);
+  return end_time - start_time -
+         get_excluded_time(start_time, std::max(start_time, end_time), AttachmentId{operation.attachment_id});
+}
+
 AttachOptions ClientMachine::draw_attach_options(const VolumeScenario& volume, AttachmentId resumed_id) {
   Random& random = context_.random;
   AttachOptions options{.volume_name = volume.name,

@@ -46,7 +46,11 @@ class ClientMachine final : public Node {
                          std::optional<AttachmentId> attachment_id = {}) {
     excluded_times_.push_back({start_time, end_time, attachment_id});
   }
-  Duration get_excluded_time(Duration start_time, Duration end_time, AttachmentId attachment_id) const;
+  void reset_latency(const history::Operation& operation) {
+    latency_start_times_[&operation] = context_.get_elapsed_time();
+  }
+  // The time that G5 counts.
+  Duration get_latency(const history::Operation& operation) const;
 
  private:
   struct ExcludedInterval {
@@ -62,6 +66,7 @@ class ClientMachine final : public Node {
     size_t burst_count = 0;
   };
 
+  Duration get_excluded_time(Duration start_time, Duration end_time, AttachmentId attachment_id) const;
   void start_program() override;
   void destroy_program() override;
   Task<> run_session(Session& session);
@@ -75,6 +80,7 @@ class ClientMachine final : public Node {
   bool is_holding_ = false;
   size_t activity_count_ = 0;  // Bursts, and calls to the manager.
   std::vector<ExcludedInterval> excluded_times_;
+  std::map<const history::Operation*, Duration> latency_start_times_;
   std::unique_ptr<ClientNode> client_;
   std::vector<Session> sessions_;
   std::vector<std::weak_ptr<history::StopSignal>> burst_completions_;

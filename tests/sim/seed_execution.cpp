@@ -402,11 +402,7 @@ class SeedExecution {
     for (const history::Operation& operation : context_.get_operations()) {
       if (operation.outcome == history::Outcome::kPending || !owners.contains(operation.attachment_id))
         continue;
-      const Duration start_time(operation.invoke_ns);
-      const Duration end_time(operation.response_ns);
-      const Duration excluded_time = owners[operation.attachment_id]->get_excluded_time(
-          start_time, end_time, AttachmentId{operation.attachment_id});
-      const Duration latency = end_time - start_time - excluded_time;
+      const Duration latency = owners[operation.attachment_id]->get_latency(operation);
       if (latency > kMaxIoLatency) context_.report_violation("G5", format_operation(operation));
     }
   }

@@ -263,7 +263,12 @@ bool SimulatedOperator::salvage_volumes(const pb::ClusterStatus& status, const p
       std::ranges::copy(wait->group_ids(), std::back_inserter(group_ids));
   }
   for (const uint32_t id : group_ids) {
-    if (damage_.get_stored_group(GroupId{id}).is_unproven() && oracle_.may_hide_epoch(GroupId{id})) {
+    const pb::StoredGroup stored = damage_.get_stored_group(GroupId{id});
+    const auto records = damage_.get_committed_records().find(GroupId{id});
+    // R5: no source proves a block if a node knows that epoch.
+    const bool lacks_last_epoch = records != damage_.get_committed_records().end() &&
+                                  records->second.rbegin()->first > Epoch{stored.active().epoch()};
+    if ((stored.is_unproven() || lacks_last_epoch) && oracle_.may_hide_epoch(GroupId{id})) {
       oracle_.record_unproven_group(GroupId{id});
     } else {
       oracle_.record_group_loss(GroupId{id});

@@ -22,8 +22,8 @@ class FrontEndMachine final : public ClientProgram, public ExportObserver {
   bool is_idle() const override;
   bool is_export_working(uint64_t instance_id) const override;
   bool must_serve_nvme(uint64_t instance_id) const override;
-  void exclude_time_since(Duration start_time) override {
-    client_.add_excluded_time(start_time, context_.get_elapsed_time());
+  void reset_latency(const HostRequest& request) override {
+    for (const history::Operation* operation : request.operations) client_.reset_latency(*operation);
   }
   bool is_draining() const override;
   TimePoint get_daemon_time() const override { return client_.get_process().get_time(); }
@@ -51,6 +51,9 @@ class FrontEndMachine final : public ClientProgram, public ExportObserver {
   void draw_command_line();
 
  private:
+  void exclude_time_since(Duration start_time) {
+    client_.add_excluded_time(start_time, context_.get_elapsed_time());
+  }
   pb::DaemonAttachRequest draw_attach_request(const VolumeScenario& volume);
   Task<> run_workload();
   Task<> run_operator();

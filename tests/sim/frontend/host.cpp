@@ -211,11 +211,10 @@ Task<> Host::wait_for_daemon_close(RequestPointer request) {
 Task<Status> Host::execute_request(RequestPointer request) {
   if (request->kind != OperationKind::kRead) note_overlaps(request);
   std::optional<Status> status;
-  const Duration submission_time = context_.get_elapsed_time();
   Duration latency{};
   while (!status && can_resend(*request)) {
     if (!co_await wait_until_connected()) break;
-    if (!request->connections.empty()) target_.observer.exclude_time_since(submission_time);
+    if (!request->connections.empty()) target_.observer.reset_latency(*request);
     // G5: the transmissions of an NBD request share one timeout, from the first that the daemon has read.
     if (has_nvme_commands() || !request->was_read) latency = {};
     const TimePoint start_time = target_.observer.get_daemon_time();
@@ -225,7 +224,7 @@ Task<Status> Host::execute_request(RequestPointer request) {
   }
   if (!status) {
     co_await wait_for_daemon_close(request);
-    target_.observer.exclude_time_since(submission_time);
+    target_.observer.reset_latency(*request);
     status = Status(ErrorCode::kUnavailable, "the host has lost its connection");
     // The recorder is about to store the current time.
     context_.simulation.schedule_event(

@@ -57,8 +57,8 @@ class ExportObserver {
   virtual bool is_export_working(uint64_t instance_id) const = 0;
   // After a crash, the command line can take this front end from an export that keeps working.
   virtual bool must_serve_nvme(uint64_t instance_id) const = 0;
-  // G5 does not count the time from `start_time` until now.
-  virtual void exclude_time_since(Duration start_time) = 0;
+  // G5 does not count the time that `request` has taken so far.
+  virtual void reset_latency(const HostRequest& request) = 0;
   // Whether a planned restart defers NVMe commands to the next process.
   virtual bool is_draining() const = 0;
   // The clock that the IO timeout uses, which a fault may step or speed up.
