@@ -34,6 +34,9 @@ def test_all_drives_are_replaced_under_load_without_a_restart(start_cluster, sha
     cluster = start_cluster(targets=3, drives=2, drive_size="1G", shards=shard_count)
     history = History(cluster, cluster.create_volume("data"))
     recorder = history.start_recorder("node", nodes=2)
+    # An exclusive attachment has no lock to lose, so none of its requests may fail.
+    exclusive_history = History(cluster, cluster.create_volume("exclusive"))
+    exclusive_recorder = exclusive_history.start_recorder("holder", mode="exclusive")
     incarnation = cluster.get_target_status(TARGET)["incarnation"]
     old_uuids = {drive["uuid"] for drive in list_drives(cluster).values()}
 
@@ -65,7 +68,9 @@ def test_all_drives_are_replaced_under_load_without_a_restart(start_cluster, sha
     cluster.wait_until_healthy()
     # Each of the two nodes has two requests in progress.
     assert recorder.stop_after_lock_loss(kill_ns, restart_ns)["error_count"] <= 4
+    exclusive_recorder.stop_without_errors()
     history.check()
+    exclusive_history.check()
     cluster.verify_volume("data")
 
 

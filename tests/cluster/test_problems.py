@@ -38,14 +38,13 @@ def test_dead_standby_dead_etcd_member_and_etcd_quota(start_cluster, monkeypatch
         sample.labels["cause"] for sample in samples if sample.value
     }
 
-    keys = (f"filler-{index}" for index in itertools.count())
-
-    def find_quota_problem():
-        """The managers disarm the alarm as long as their own writes fit."""
-        exceed_etcd_quota(cluster, keys)
-        return get_problems(cluster).get("metadata_store_full")
-
-    assert "alarm disarm" in wait_until(find_quota_problem, "the report of the quota")["action"]
+    # The managers disarm the alarm while their own writes fit, so the live keys must exceed the quota.
+    exceed_etcd_quota(cluster, (f"filler-{index}" for index in itertools.count()))
+    monkeypatch.setenv("ETCD_QUOTA_BACKEND_BYTES", str(1 << 20))
+    cluster.kill("etcd-1", "etcd-2")
+    cluster.start()
+    exceed_etcd_quota(cluster, itertools.repeat("filler"))
+    assert "alarm disarm" in wait_for_problem(cluster, "metadata_store_full")["action"]
 
 
 def test_full_manager_disk(start_cluster, exit_stack):

@@ -27,8 +27,23 @@ VOLUME_CLIENTS = {
 }
 
 
+def list_sectors(event):
+    return range(event["sector"], event["sector"] + len(event["tags"]))
+
+
 def contains_range(event, other):
     return 0 <= other["sector"] - event["sector"] <= len(event["tags"]) - len(other["tags"])
+
+
+def may_change_data(discard, events):
+    """Whether a sector of `discard` was written after its last successful discard. `events` are in order."""
+    sectors = set(list_sectors(discard))
+    for event in reversed(events[: events.index(discard)]):
+        if event["kind"] == "write" and not sectors.isdisjoint(list_sectors(event)):
+            return True
+        if event["kind"] == "discard" and event["status"] == "ok":
+            sectors.difference_update(list_sectors(event))
+    return False
 
 
 class ResendScenario(RecordedCluster):
@@ -146,27 +161,33 @@ class ResendScenario(RecordedCluster):
         return discards
 
     def check_disjoint_clients(self):
-        """A repeated discard looks like a resend. For QEMU it fails in a window, or once per original."""
+        """A repeated discard looks like a resend. It fails in a resend window, or once per original."""
         for node_name in (name for name in self.hosts if name.startswith("disjoint")):
-            balances, error_count = collections.Counter(), 0
             events = [
                 event for event in self.read_complete_events(node_name) if event["kind"] in REQUEST_KINDS
             ]
             originals = self.list_unconfirmed_discards(events, is_direct="qemu" not in node_name)
-            for event in events:
-                key = event["kind"], event["sector"], len(event["tags"])
-                if event["status"] == "ok":
-                    balances[key] += 1
-                else:
-                    balances[key] -= "qemu" in node_name and not self.is_in_resend_window(event, events)
-                    assert any(
-                        loss_time < event["end"] and contains_range(event, original)
-                        for loss_time, original in originals
-                    ), f"failed without an original: {event}"
-                    assert event["kind"] == "discard" and balances[key] >= 0, f"failed: {event}"
-                    error_count += 1
+            errors = [event for event in events if event["status"] != "ok"]
+            consumed_indexes = set()
+            for error in errors:
+                indexes = [
+                    index
+                    for index, (loss_time, original) in enumerate(originals)
+                    if loss_time < error["end"] and contains_range(error, original)
+                ]
+                assert error["kind"] == "discard" and indexes, f"failed without an original: {error}"
+                assert may_change_data(error, events), f"failed on a range of zeros: {error}"
+                if not self.is_in_resend_window(error, events):
+                    unused_indexes = set(indexes) - consumed_indexes
+                    assert unused_indexes, f"failed more often than it has originals: {error}"
+                    # A smaller original can explain more errors.
+                    consumed_indexes.add(
+                        max(unused_indexes, key=lambda index: len(originals[index][1]["tags"]))
+                    )
             print(
-                f"{node_name}: {error_count} repeated discards failed in {len(events)} requests", flush=True
+                f"{node_name}: {len(errors)} repeated discards failed in {len(events)} requests, "
+                f"{len(consumed_indexes)} of them outside a resend window",
+                flush=True,
             )
 
     def run_steps(self, random_seconds, generator):
@@ -203,6 +224,7 @@ class ResendScenario(RecordedCluster):
                 for _ in range(generator.randint(1, 2)):
                     self.crash_daemon(generator)
                 self.wait_for_progress()
+        time.sleep(NEW_CONNECTION_WINDOW_SECONDS + 3)  # Records requests after the last resend window.
         self.recorders.update(self.failed_export_recorders)
         self.stop_recorders(self.recorders)
         self.check_disjoint_clients()
