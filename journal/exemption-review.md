@@ -20,6 +20,9 @@ check accepts or the injector avoids, it asked whether a promise excludes the ca
 | G5 omits a client's pauses and slow clock. | "Time in which the client itself was paused or waited for a volume's limit does not count" |
 | G7 does not run beside a damaged log or map. | "Groups that need no change keep serving" (`protocol.md`) |
 | The final bursts accept fences, reservation conflicts, and timeouts that an attachment has set below 10 s. | "A fenced attachment fails every queued and future request." "IO stalls until its 10 s timeout at most" |
+| A group whose members all have undetected damage of one block may delete its former replicas. | Each current copy was damaged separately, which is the loss of all copies. A copy reads no block whose version it has (R2). |
+| A shared write fails after every replica has lost its lock. | "During a failure, IO stalls until its 10 s timeout at most, and then fails." (L4, L8) |
+| A salvage proves no block if recovered metadata lacks the last epoch. | "Blocks that it cannot prove current are lost, and listed." (R5) |
 | The independent `damage` scenario waits for the scrub before the next fault. | Damage to the mirror before that repair is the loss of all copies. |
 
 ## Needed for an open bug
@@ -44,29 +47,43 @@ No seed needed the others. That does not show that their cases are gone, because
 - A drive that had only lost power could have an unknown tail. The watermark has ended that.
 - The fault `resend_attach` omitted twice its host's stall from G5, and so also the stall of the targets.
 
-These stay, because a part of their cause remains. None has an expected failure for that part.
+## Narrowed by a second reader
 
-| Exemption | Remainder |
-|---|---|
-| After replaced metadata, a former replica proves nothing. | A recovery keeps no history [with over 256 unmirrored ranges](salvage-after-metadata-recovery.md), and the oracle cannot follow epochs through a backup. |
-| Several `in_sync` replicas have lost one map page. | All its blocks are lost [if one has changed](page-lost-on-all-mirrors.md) since the former replica left. |
-| No replica need prove a block after an interrupted salvage. | Unknown: the oracle has no rule for the sources there. |
-| A group whose members all have undetected damage may delete its former replicas. | A copy reads no block whose version it has (R2). |
+A second model, which also wrote none of the checks, removed or narrowed these.
+
+| Exemption | Now | What it had hidden |
+|---|---|---|
+| After replaced metadata, a former replica proves nothing. | Removed. A recovery with [over 256 unmirrored ranges](salvage-after-metadata-recovery.md) would fail the check. | [A recovery forgot a source](source-disconnects-during-recovery.md). |
+| No replica need prove a block after an interrupted salvage. | Its successor has the same sources. | |
+| Several replicas have lost one map page; an unsettled resend proves nothing. | Removed with their bugs. | |
+| Damage to any drive with an intact copy excuses the block. | All of them must be damaged. | |
+| An erased mirror counts as restarted. | Removed. | The check of R11 never ran after an erasure: 1 of 1,230 seeds failed without the rule, and now 236 of 962. |
+| Map damage under a torn block relaxes the checks of lost blocks, pending writes and the excluded case. | It explains only a wait, until the drive has caught up. | |
+| `continuity` accepts every error of a shared export, an overlapping write or a closed connection, and every one after 9 s. | Each needs a cause, and the limit is 9.75 s. | |
+| The final bursts accept any failure on an unreadable block. | A whole-block write must succeed. | A discard failed beside an overlapping write. |
+| Overlapping or unanswered reservation commands end the check. | The commits order them. | |
+| G5 omits the time before a resend for all requests of its node. | Only for that request. | |
+
+The stricter oracle was wrong in three cases, which it now accepts. A fence had committed its start, and a crash prevented its repair requests. Recovered metadata
+lacked the last epoch. A resend failed after a metadata recovery, whose skipped attachment ids count as another attachment.
+
+Neither R11 nor F8 was found by the existing faults once it had a switch: no seed of 1,796 failed without R11's fence condition, and 1 of 2,000 reached F8 at all.
+Each now has a timed fault.
 
 ## Wider than their promise
 
-These are gaps of the checks.
+These gaps remain. None accepts wrong data.
 
 | Check | Gap |
 |---|---|
 | G5 under an IOPS limit | It is off for the whole run, although only the wait for the limit is excluded. |
-| G5 for a host | It omits planned restarts and the time before a resend, for all requests of that node. The promise names neither. The independent check counts planned restarts. |
-| `continuity` | It accepts every error of a shared export or an overlapping write, every error after 9 s, and one on a connection that has since closed. |
+| G5 for a host | It omits the start of the next process in a planned restart, and the time before a resend. The promise names neither. The independent check counts both. |
+| `continuity` | It checks no read. Any other attachment of the run counts as a read of a resent write. |
 | Final bursts | The first may fail. No check asks whether a fence was needed, except while the managers are down. |
-| Reservations | Commands that overlap are no fence, and after an unanswered one no later command of that volume is. |
 | Waits | Seals, voters and damaged maps come from the manager, and failures count over the whole run. A needless wait can pass. |
-| Lost blocks | The activated epochs come from the metadata, so a needless activation can excuse a loss. |
+| Lost blocks | The activated epochs and the started fences come from the metadata, so a needless one can excuse a loss. Replaced metadata counts as a fence of later writes too. Any corruption in a group excuses its blocks that had a failed write. |
 | Full pool | It starts only on a healed pool. |
+| Independent `resend` | It counts more discards as unconfirmed than the daemon does, so its bound of one error for each is loose. |
 
 ## Tests that were changed around the product
 
@@ -76,7 +93,10 @@ These are gaps of the checks.
 | The filling-drive test writes 14% of a drive per second. | No promise names a rate. A faster writer can get "no space" while other drives have some. |
 | The fairness bound is 85% of an equal share. | Its fixed seed passes, but 3 of 12 others gave 84.5%. They were not run again. |
 | The overload test counts the redundancy of drive format 2 as throughput. | Weaker: 88.7% of the peak instead of 90%. |
-| The independent `resend` scenario lets a repeated discard fail after the resend window, except through QEMU. | Weaker: one unconfirmed discard explains any number of errors. |
+| The independent `resend` scenario let one unconfirmed discard explain any number of errors. | Now one, outside a resend window. The scenario had no request outside one, and now has 3 s. An expected failure shows the unbounded errors. |
+| The quota test refilled etcd until the status reported it. | Restored: one excess over the quota must be reported. |
+| The drive reload test accepts four errors of shared writes when both mirrors are killed. | Its earlier form was wrong, since L4 gives that error. An exclusive writer beside them must now have none. |
+| The expected failure of the repair reserve test was allowed to pass. | Its bug is fixed, and ordinary tests have replaced it. |
 | The test of a resend behind nbdkit became an expected failure. | Weaker: its fix was undone, because it failed writes in plain use. |
 | The systemd tests write at a tenth of the rate. | They assert the same, with fewer requests in flight at a crash. |
 
@@ -90,11 +110,14 @@ A proof needs two histories that no process can tell apart, and a reason why no 
 | Entry | Verdict |
 |---|---|
 | [Split writes](kernel-split-tears-block.md) | Proved for 512-byte sectors. That default is a choice. |
-| [A new write that equals an unconfirmed one](resend-evidence.md) | Proved for a remote client. A fix for a local one was not built, and the window after an abort is a choice. |
+| [A new write that equals an unconfirmed one](resend-evidence.md) | Proved for a remote client, and for a local one if all processes of the daemon are killed. The case of a single crash could be narrowed. |
 | [Settings on missing drives](diverged-groups.md) | Proved, because the operator has ended the wait. Wider, random group ids would prevent equal ones. |
-| [Late preemption](preemption-timeout.md) | Proved unless a fence can be undone. |
-| [Restores](indistinguishable-restores.md) | Not proved: a wait serves. The wait after a clean stop is proved necessary. |
-| [Delayed FIN](fin-behind-unsent-data.md), [unknown proxies](interrupted-nbd-clients.md), [NBD servers](nbd-server-taken-for-client.md), [IO without a manager](io-timeout-while-resuming.md) | Not proved: each names a fix, and rejects it for its cost. |
+| [Late preemption](preemption-timeout.md) | Proved: the call is unbounded, or its outcome uncertain. |
+| [A failed attach that remains](failed-attach-and-close.md) | Proved for the lost reply. Not proved for restarted replicas: a durable contact record would serve. |
+| [Restores](indistinguishable-restores.md) | Proved, given that a plain power loss needs no operator. Not proved for the late former replica: a wait for it serves, and its absence is a second fault. The wait after a clean stop is proved necessary. |
+| [Unknown proxies](interrupted-nbd-clients.md), [NBD servers](nbd-server-taken-for-client.md) | Proved, given that use with no fault gets no error. |
+| [Delayed FIN](fin-behind-unsent-data.md) | Proved behind a proxy. For a direct host it names a fix, and rejects it for its cost. |
+| [IO without a manager](io-timeout-while-resuming.md) | Not proved: it names a fix, and rejects it for its cost. |
 | [Reads on full drives](full-drive-fences.md), [refusals of an intact volume](refusal-of-an-intact-volume.md) | Not proved: neither rules out an earlier record or reserve. |
 
 ## Missing evidence
@@ -104,7 +127,7 @@ A proof needs two histories that no process can tell apart, and a reason why no 
 | History checker | An undecided search fails. Partial discards are off by default in `history record`; the simulator uses them. A clock tolerance can hide a violation between machines, and none applies on one. |
 | Long runs | The endurance test has run only at 1%. The soak result is from release 1.0.0. No run on separate machines has used drive format 2. |
 | Simulator | It lacks TLS, io_uring, ublk, etcd, drive reload, peer identification through `/proc` and earlier releases. No batch of a million seeds has been clean. |
-| Model | It lacks salvage, M5, E7, F8, block locks and the watermark. |
+| Model | It lacks salvage, M5, E7, R11, block locks, the watermark, and F8's condition on other writers. |
 | CI | It omits four slow rule checks and the `extended` guest tests, one of which is an expected failure. |
 | SQLite | Its durability has had no power cut. |
 | Skips | Stall goals under 10 s need 16 cores and no sanitizer. Upgrade tests need the builds of the earlier releases, one restart test 24 GiB of memory, and one unit test root. One memory bound is skipped under sanitizers. |
