@@ -60,7 +60,7 @@ A second model, which also wrote none of the checks, removed or narrowed these.
 | An erased mirror counts as restarted. | Removed. | The check of R11 never ran after an erasure: 1 of 1,230 seeds failed without the rule, and now 236 of 962. |
 | Map damage under a torn block relaxes the checks of lost blocks, pending writes and the excluded case. | It explains only a wait, until the drive has caught up. | |
 | `continuity` accepts every error of a shared export, an overlapping write or a closed connection, and every one after 9 s. | Each needs a cause, and the limit is 9.75 s. | |
-| The final bursts accept any failure on an unreadable block. | A whole-block write must succeed. | A discard failed beside an overlapping write. |
+| The final bursts accept any failure on an unreadable block. | A whole-block write must succeed. | [A discard failed](overlapping-writes-on-a-lost-block.md) beside an overlapping write. |
 | Overlapping or unanswered reservation commands end the check. | The commits order them. | |
 | G5 omits the time before a resend for all requests of its node. | Only for that request. | |
 

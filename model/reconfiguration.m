@@ -195,8 +195,7 @@ end;
 function has_exclusive_token(group: GroupRecord): boolean;
 begin
   return exclusive_version != 0
-    & (!R5_TOKEN_RENEWAL | exclusive_version >= (group.epoch - 1) * VERSIONS_PER_EPOCH + VERSIONS_PER_TOKEN
-       | forall target: TargetId do group.roles[target] != SYNCING end);
+    & (!R5_TOKEN_RENEWAL | exclusive_version >= (group.epoch - 1) * VERSIONS_PER_EPOCH + VERSIONS_PER_TOKEN);
 end;
 
 procedure start_exclusive_write(var writer: Writer; group: GroupRecord);

@@ -46,12 +46,9 @@ Task<Status> GroupChannel::read_metadata(const IoContext& io, BlockRange range, 
 }
 
 bool GroupChannel::has_exclusive_token() const {
-  // R5: only a token of its own time lets a syncing replica prove that a write is current.
-  const Membership& members = group_->get_membership();
-  if (members.all != members.in_sync && get_token_epoch(last_exclusive_version_.get_token()) < members.epoch)
-    return false;
-  // A salvage marks blocks as lost above all earlier tokens.
-  if (get_token_epoch(last_exclusive_version_.get_token()) < group_->get_last_salvage_epoch()) return false;
+  // R5: only a token of its own time lets a syncing replica prove that a write is current. A salvage, a map
+  // repair and a merge mark blocks as lost above all earlier tokens.
+  if (get_token_epoch(last_exclusive_version_.get_token()) < group_->get_membership().epoch) return false;
   return last_exclusive_version_.major != 0 && last_exclusive_version_.minor < kMaxSequence;
 }
 

@@ -245,6 +245,11 @@ TEST_F(RollbackTest, AcceptsARestoredMirrorThatHasMerged) {
   wait_until_healthy();
   requests_.clear();
   EXPECT_EQ(write_bytes(client, 0, make_bytes(2)), ErrorCode::kOk);
+  EXPECT_EQ(requests_.size(), 4);  // With the token round of the new epoch.
+  EXPECT_EQ(count_requests(Opcode::kRead), 0);
+  simulation_.run_for(1s);
+  requests_.clear();
+  EXPECT_EQ(write_bytes(client, 0, make_bytes(3)), ErrorCode::kOk);
   EXPECT_EQ(requests_.size(), 2);
 }
 
