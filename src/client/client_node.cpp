@@ -381,7 +381,7 @@ Task<> Node::release_attachment(AttachmentId attachment_id, VolumeId volume_id) 
     const Status status = co_await detach(attachment_id, volume_id, kMaxManagerCallTimeout);
     const ErrorCode code = status.get_code();
     if (!status.is_ok()) spdlog::warn("cannot release attachment {}: {}", to_integer(attachment_id), status);
-    if (code != ErrorCode::kTimeout && code != ErrorCode::kUnavailable) co_return;
+    if (code != ErrorCode::kTimeout && code != ErrorCode::kUnavailable && code != ErrorCode::kBusy) co_return;
     co_await sleep_for(environment_, kReleaseRetryDelay);
   }
 }

@@ -614,7 +614,8 @@ Task<Status> VolumeAttachment::detach() {
   fence_notification_.notify_all();
   while (started_io_count_ > 0) co_await idle_notification_.wait();
   // Otherwise the volume could stay busy for as long as this node lives.
-  if (status.get_code() == ErrorCode::kTimeout || status.get_code() == ErrorCode::kUnavailable)
+  if (status.get_code() == ErrorCode::kTimeout || status.get_code() == ErrorCode::kUnavailable ||
+      status.get_code() == ErrorCode::kBusy)
     node_.start_release(get_id(), get_volume_id());
   co_return status;
 }

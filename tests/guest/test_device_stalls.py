@@ -33,7 +33,7 @@ def test_nbd_device_resumes_at_once_after_a_crash_during_its_resize(cluster, nod
     device = node.attach_device(cluster.create_volume("volume"), "nbd-device")
     # This delays the read that the resize keeps in flight.
     cluster.run("volume", "update", "volume", bandwidth_limit="16K")
-    node.start_job("slow", f"dd if={device} of=/dev/null bs=128k skip=1 count=1000 iflag=direct")
+    node.start_job("slow", f"dd if={device} of=/dev/null bs=128k skip=1 count=10 iflag=direct")
     wait_until(lambda: node.read_block_statistics(device)[1] == 1, "the slow read")
     cluster.run("volume", "resize", "volume", size="384M")
     wait_until(lambda: node.read_block_statistics(device)[1] == 2, "the read of the resize")

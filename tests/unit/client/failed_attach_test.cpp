@@ -72,6 +72,16 @@ TEST_F(KnownIssueOfLostAttachReply, FailedAttachEndsAlthoughTheReplyToItsReceipt
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(attachment_count, 0), "attachment_count");
 }
 
+TEST_F(KnownIssueOfLostAttachReply, FailedAttachEndsAlthoughAllReplicasRestart) {
+  fail_attach_and_close_node();
+  for (Target& target : targets_) {
+    target.shard.reset();
+    start_target(target);
+  }
+  const int attachment_count = count_attachments_after_restart();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(attachment_count, 0), "attachment_count");
+}
+
 // F2: an idle exclusive attachment that its node has received is never taken for a lost one.
 class ReceivedAttachmentTest : public ClientTest {
  protected:

@@ -106,5 +106,16 @@ TEST_F(PartialResumeTest, WaitsForAManagerThatIsAtItsRequestLimit) {
             ErrorCode::kOk);
 }
 
+TEST_F(PartialResumeTest, DetachThatTheRequestLimitRefusesIsRepeated) {
+  const AttachmentId resumed_id = resume_attachment()->get_id();
+  const VolumeId volume_id{client_->volume->get_volume_state().volume().volume_id()};
+  for (int count = 0; count < 1 << 16; ++count) start_io(client_->node->detach_by_id(resumed_id, volume_id));
+  ASSERT_EQ(wait_for(start_io(client_->volume->detach())), ErrorCode::kBusy);
+  simulation_.run_for(2s);
+  for (Target* target : paused_targets_) target->process.resume();
+  simulation_.run_for(10s);
+  EXPECT_EQ(show_volume().volume().attachments_size(), 0);
+}
+
 }  // namespace
 }  // namespace twinblock
