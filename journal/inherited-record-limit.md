@@ -15,7 +15,10 @@ selected a renamed export by the empty name: the detach deleted the records, and
 have records that the empty name may reach, until those records are gone. A restriction of that name was rejected, because a clean run of nbdkit would take it
 from all other volumes.
 
+At first a restriction of the empty name kept all records too. A third tester showed that one fio run by that name then made refusals outlast every new attach. Now only
+the saved list counts (`test_earlier_client_of_the_empty_name_keeps_no_record_of_a_named_client`).
+
 **Test.** `test_export_that_no_earlier_client_can_reach_inherits_no_record` in `tests/cluster/test_resend_evidence.py`, and
 `test_resend_by_the_empty_name_replaces_no_write_after_a_renamed_export`.
 
-**Cost.** One optional field of the saved state.
+**Cost.** Two optional fields of the saved state.

@@ -206,7 +206,10 @@ void ExportSession::abandon_writes() {
 void ExportSession::save_state(pb::SessionState& state) const {
   state.set_access_generation(access_generation_);
   state.set_reuses_cookies(ignores_delivery_);
-  for (const WriteTable::Entry& entry : answered_writes_) state.add_write_indexes(entry.index);
+  for (const WriteTable::Entry& entry : answered_writes_) {
+    state.add_write_indexes(entry.index);
+    if (entry.is_observed_only_by_session) state.add_session_observed_indexes(entry.index);
+  }
   for (const WriteTable::Entry& entry : held_writes_) state.add_write_indexes(entry.index);
 }
 
@@ -221,6 +224,7 @@ void ExportSession::restore_state(const pb::SessionState& state) {
     WriteTable::Entry* entry = export_->writes_.adopt_entry(index);
     if (entry == nullptr) continue;
     entry->session = this;
+    entry->is_observed_only_by_session = std::ranges::count(state.session_observed_indexes(), index) > 0;
     entry->client_id = client_id_;
     entry->reply_number = reply_count_;
     answered_writes_.push_back(*entry);

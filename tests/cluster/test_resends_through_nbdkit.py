@@ -1,4 +1,4 @@
-"""The records that nbdkit leaves must still apply when its client resends (rule F5)."""
+"""Which later writes the records of nbdkit and of the empty export name apply to (rule F5)."""
 
 import errno
 import subprocess
@@ -52,11 +52,27 @@ def test_resend_replaces_no_write_of_another_client_of_a_killed_server(cluster):
 
 
 def test_read_of_its_own_write_fails_no_later_client_after_a_disconnect(cluster):
-    server = start_nbd_server(cluster, cluster.serve(cluster.create_volume("volume")), "nbdkit")
+    daemon = Daemon(cluster)
+    daemon.attach(cluster.create_volume("volume"))
+    server = start_nbd_server(cluster, daemon, "nbdkit")
     client = PipelinedNbdClient(server.socket_path)
     assert client.write_bytes(OLD_BLOCK) == 0
     assert client.read_bytes() == OLD_BLOCK
     assert client.write_bytes(NEW_BLOCK) == 0
+    daemon.restart("planned")
     client.close()
     wait_until(lambda: not has_connection(server), "the disconnect of nbdkit")
     assert PipelinedNbdClient(server.socket_path).write_bytes(OLD_BLOCK) == 0
+
+
+def test_earlier_client_of_the_empty_name_keeps_no_record_of_a_named_client(cluster):
+    daemon = Daemon(cluster)
+    daemon.attach(cluster.create_volume("volume"))
+    PipelinedNbdClient(daemon.socket_path, "").close()
+    daemon.run("detach", "volume")
+    daemon.attach("volume")
+    abandon_write(daemon.socket_path, OLD_BLOCK)
+    read_and_overwrite(daemon)
+    daemon.run("detach", "volume")
+    daemon.attach("volume")
+    assert PipelinedNbdClient(daemon.socket_path, "").write_bytes(OLD_BLOCK) == 0

@@ -21,12 +21,9 @@ bool NbdNames::requires_socket_file() const {
   });
 }
 
-// A client that has lost a connection by the empty name has left a restriction of it. A server whose
-// NBD_CMD_DISC confirms nothing has left only records.
 bool NbdNames::may_get_earlier_client(const pb::ExportRecord& record) const {
   return is_allowed(record.volume_name(), record) ||
-         ((restrictions_.contains(kDefaultName) || has_default_name_records(record)) &&
-          is_allowed(kDefaultName, record));
+         (has_default_name_records(record) && is_allowed(kDefaultName, record));
 }
 
 void NbdNames::record_selection(const pb::ExportRecord& record) {
@@ -61,6 +58,7 @@ void NbdNames::restrict_selected_names(const pb::ExportRecord& record, Successor
 
 void NbdNames::save_state(pb::DaemonState& state) const {
   state.mutable_nbd_name_restrictions()->insert(restrictions_.begin(), restrictions_.end());
+  state.set_tracks_default_name_records(true);
   state.mutable_default_name_volume_uuids()->Assign(default_name_volume_uuids_.begin(),
                                                     default_name_volume_uuids_.end());
 }
@@ -69,6 +67,9 @@ void NbdNames::restore_state(const pb::DaemonState& state) {
   default_name_volume_uuids_ = {state.default_name_volume_uuids().begin(),
                                 state.default_name_volume_uuids().end()};
   restrictions_ = {state.nbd_name_restrictions().begin(), state.nbd_name_restrictions().end()};
+  // A client that has lost a connection by the empty name has left a restriction of it.
+  if (!state.tracks_default_name_records() && restrictions_.contains(kDefaultName))
+    default_name_volume_uuids_.insert(restrictions_.at(kDefaultName).volume_uuid());
 }
 
 }  // namespace twinblock
