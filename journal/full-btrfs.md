@@ -12,11 +12,17 @@ With copy-on-write, `fallocate` reserves no space for overwrites.
 
 A drive file on btrfs that has no data is marked `NOCOW` when it is opened.
 
+That left ZFS, older btrfs files, snapshots and reflinks. A file of the first two kinds now stops growing while its overwrites still fit, so
+clients get "no space". If something else takes that space, a refused write is repeated: the drive is reported as hung, and continues by itself once
+there is space. With buffered IO the refused write could consume the writeback error of an earlier one, so syncs use a descriptor of their own.
+A reserve file was rejected, because overwrites of shared extents would use it up at once.
+
 ## Tests
 
-`test_drive_that_fills_its_file_system_serves_and_restarts[btrfs]`.
+`test_drive_that_fills_its_file_system_serves_and_restarts[btrfs]`, `test_full_file_system_does_not_fail_a_copy_on_write_file` and
+`test_copy_on_write.py`. ZFS was not tested.
 
 ## Cost and limits
 
-btrfs keeps no checksums for such a file; the store has its own. An existing file needs a new format. ZFS, snapshots and
-reflinks are not covered.
+btrfs keeps no checksums for a `NOCOW` file; the store has its own. Another file leaves a quarter of its file system free, at most 1 GiB. A waiting drive
+serves no reads either, and a sync that fails for lack of space still fails the drive.

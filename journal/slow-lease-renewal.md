@@ -16,13 +16,13 @@ The owner keeps its own nonce in the request slot, which every takeover overwrit
 slow drive gets no second read. The next renewal starts early enough to complete within the lease, if it can.
 A first attempt issued both reads concurrently. Writes still failed on the test's drive, which seems to run one IO at a time.
 
+The wait for a renewal and the write still counted as one IO, so a drive was hung from about 1.7 s for each. The end of such a wait now counts as progress.
+
 ## Tests
 
-`test_slow_drive_renews_its_lease_with_one_read`.
+`test_slow_drive_renews_its_lease_with_one_read` and `SlowLeasedDrive.IsHungOnlyIfItCompletesNoIo`.
 
 ## Cost and limits
 
 One more durable write for each opening. From 1 s for each read, one read of the lease is always outstanding, and writes wait for
-renewals. The wait still counts as IO time. By calculation, a drive can be reported as hung from about
-1.7 s for each IO, or 2.5 s if only reads are slow. The test's drive was reported as hung with 1.7 s for reads alone.
-So the test counts the reads, and does not run near that limit.
+renewals. On a device that runs one IO at a time, an IO that queues behind that read can still take over 3 s.

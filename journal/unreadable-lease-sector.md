@@ -14,11 +14,13 @@ The [lease](second-path-overwrites-log.md) rewrote a slot only after a successfu
 A renewal rewrites an unreadable slot if the other slot shows no other target. If the owner slot is unreadable and another
 target has requested a takeover, the drive fails.
 
+With both slots unreadable, the owner at first extended its lease, and a second target skipped its takeover request, so both wrote. The second
+now makes that request, and refuses the drive if it cannot. The owner delays its writes, rewrites the request slot, and gives a new owner 3 s to erase it.
+
 ## Tests
 
-`test_unreadable_lease_sector_is_rewritten`.
+`test_unreadable_lease_sector_is_rewritten` and `LeasedDriveTest`.
 
 ## Cost and limits
 
-Writes wait for the first failed read, so a very slow failure makes the drive hung once. If both slots are unreadable, neither is
-rewritten, because that could hide a takeover, and the lease is still extended.
+Writes wait for the first failed read, so a very slow failure makes the drive hung once. While both slots stay unreadable, the drive is hung.

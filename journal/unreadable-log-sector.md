@@ -21,4 +21,5 @@ takes either, and then writes a checkpoint. The scrub verifies both.
 ## Cost and limits
 
 The checkpoint doubles, by about 0.01% of the data. The copies are neighbours, so a larger unreadable area can still hit both.
-A new drive's first record precedes the change of format, and has one copy until the first checkpoint.
+A new drive's first record precedes the change of format, which therefore repeats its records and moves the start of the log
+(`FormatUpgrade.CopiesTheFirstRecordOfAnEmptyDrive`).

@@ -74,7 +74,13 @@ class LogStructuredStore final : public BlockStore {
     state_.superblock.format_version = kRedundantFormatVersion;
     TWINBLOCK_CO_RETURN_IF_ERROR(co_await state_.write_superblocks());
     state_.log.enable_redundancy();
-    if (lacks_checkpoint_copy() || state_.map.get_segment_count_bound() > 0) space_.request_checkpoint();
+    if (state_.superblock.generation == 0 && state_.log.get_last_sequence() == 0) co_return Status();
+    if (const std::optional<LogPosition> log_start = try_repeat_records()) {
+      TWINBLOCK_CO_RETURN_IF_ERROR(co_await state_.log.wait_until_durable(state_.log.get_last_sequence()));
+      state_.superblock.log_start = *log_start;
+      co_return co_await state_.write_superblocks();
+    }
+    space_.request_checkpoint();
     co_return Status();
   }
 
@@ -380,6 +386,22 @@ class LogStructuredStore final : public BlockStore {
     const Segment* segment = state_.map.find_segment(segment_id);
     const uint64_t sequence = segment == nullptr ? 0 : segment->last_record_sequence;
     return 2 * sequence - (state_.log.is_durable(sequence) ? 0 : 1);
+  }
+
+  // A new drive has only a few records, so a log that starts with them needs no checkpoint. Returns that
+  // start.
+  std::optional<LogPosition> try_repeat_records() {
+    if (state_.superblock.generation > 0 || state_.map.get_segment_count_bound() > 0) return std::nullopt;
+    std::vector<LogEntry> entries;
+    for (const auto& [key, value] : state_.map.get_records())
+      std::ranges::copy(encode_record_entries(key, value), std::back_inserter(entries));
+    if (entries.empty() || !state_.log.can_copy_entries(entries.size()) ||
+        !space_.has_free_space({.entry_count = entries.size()}))
+      return std::nullopt;
+    const LogPosition log_start = state_.log.begin_new_tail();
+    state_.log.append(entries);
+    space_.notify_append();
+    return log_start;
   }
 
   bool lacks_checkpoint_copy() const {

@@ -29,6 +29,7 @@ void SpaceManager::start() {
   update_limits();
   tasks_.spawn(write_checkpoints());
   tasks_.spawn(back_zones());
+  if (!state_.drive.is_preallocated()) tasks_.spawn(allocate_partly_written_zones());
   if (state_.log.get_tail_bytes() > 0) {
     state_.environment.arm_timer(periodic_timer_, state_.environment.get_time() + kPeriod);
   }
@@ -228,6 +229,20 @@ bool SpaceManager::is_shrinking_due() const {
   return state_.budget.get_spare_zone_count() + state_.zones.get_formerly_backed_zone_count() >
          2 * state_.budget.get_spare_zone_target() +
              static_cast<int64_t>(kept_bytes / state_.geometry.zone_size_bytes);
+}
+
+// The log and the slots fill new zones from their start, so the unwritten space is in the tail, and in slot
+// zones whose last slot is free.
+Task<> SpaceManager::allocate_partly_written_zones() {
+  const uint32_t last_slot = state_.geometry.get_slots_per_zone() - 1;
+  std::vector<uint32_t> zones;
+  for (uint32_t index = state_.zones.get_zone_limit() - 1; index > 0; --index) {
+    const ZoneAllocator::Zone& zone = state_.zones.get_zone(index);
+    if (zone.state == ZoneState::kLogTail ||
+        (zone.state == ZoneState::kSlots && !is_slot_set(zone.used_slots, last_slot)))
+      zones.push_back(index);
+  }
+  for (const uint32_t zone : zones) co_await state_.zones.allocate_used_zone(zone);
 }
 
 Task<> SpaceManager::back_zones() {

@@ -43,6 +43,7 @@ class SpaceManager {
   void run_periodic_work();
   Task<> write_checkpoints();
   Task<> back_zones();
+  Task<> allocate_partly_written_zones();
   bool is_backing_due(bool is_growing) const;
   bool is_shrinking_due() const;
   bool should_zero_new_zones() const;

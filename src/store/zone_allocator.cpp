@@ -11,6 +11,7 @@ namespace {
 constexpr uint32_t kMinFreeZoneCount = 4;
 // The smallest log reserve, and the zones that are kept for repairs.
 constexpr uint32_t kKeptBackedZoneCount = 40;
+constexpr uint32_t kExchangeHoleZoneCount = 16;
 
 uint32_t count_slots(const SlotBitmap& bitmap) {
   uint32_t count = 0;
@@ -131,6 +132,12 @@ Task<bool> ZoneAllocator::back_zone(bool should_write_zeros) {
   co_return true;
 }
 
+Task<> ZoneAllocator::allocate_used_zone(uint32_t zone) {
+  const auto permit = co_await backing_lock_.acquire();
+  if (zones_[zone].state == ZoneState::kUnbacked) co_return;
+  std::ignore = co_await drive_.allocate(geometry_.get_zone_offset(zone), geometry_.zone_size_bytes);
+}
+
 Task<> ZoneAllocator::unback_zone() {
   const auto permit = co_await backing_lock_.acquire();
   uint32_t zone = 0;
@@ -184,6 +191,7 @@ void ZoneAllocator::mark_evacuating(uint32_t zone) {
     zones_by_hole_count_[to_integer(zones_[zone].use)].erase({hole_count, zone});
     hole_count_ -= hole_count;
     --slot_zone_count_;
+    if (borrowed_zone_count_ > 0) --borrowed_zone_count_;
   } else {
     TWINBLOCK_CHECK(zones_[zone].state == ZoneState::kLog);
   }
@@ -357,6 +365,11 @@ uint32_t ZoneAllocator::release_freed_space(uint32_t index) {
     zone.unmerged_count = 0;
     zone.is_needed_for_replay = false;
     if (retained_zones_.contains(index) && can_add_slot_zone()) return add_slot_zone(index);
+    // An exchange needs holes for the blocks of a slot zone.
+    if (retained_zones_.contains(index) && hole_count_ < kExchangeHoleZoneCount * slots_per_zone) {
+      ++borrowed_zone_count_;
+      return add_slot_zone(index);
+    }
   }
   if (zone.state != ZoneState::kSlots) return 0;
 

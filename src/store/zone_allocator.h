@@ -73,6 +73,8 @@ class ZoneAllocator {
   }
   // Makes one more zone free. Returns false if there is none, or the file system is full.
   Task<bool> back_zone(bool should_write_zeros = false);
+  // After recovery. A sparse copy of the file has holes in the unwritten parts of the zones in use.
+  Task<> allocate_used_zone(uint32_t zone);
   uint32_t get_formerly_backed_zone_count() const { return formerly_backed_zones_.size(); }
   // Whether the zone is unbacked only because the store was opened, and may still have its space.
   bool is_formerly_backed(uint32_t zone) const { return formerly_backed_zones_.contains(zone); }
@@ -111,6 +113,8 @@ class ZoneAllocator {
     return retained_zones_.contains(geometry_.get_zone(sector));
   }
   uint32_t get_retained_zone_count() const { return retained_zones_.size(); }
+  // The retained zones that have become slot zones although the log could not spare them.
+  uint32_t get_borrowed_zone_count() const { return borrowed_zone_count_; }
   // A retained zone becomes a slot zone if the log can spare it. Each of its unaligned blocks then takes a
   // second slot. A checkpoint saves them as a record with this key, which earlier releases ignore.
   static constexpr std::string_view kUnalignedBlocksKey = "unaligned-blocks/1";
@@ -169,6 +173,7 @@ class ZoneAllocator {
   std::array<uint32_t, 2> open_slot_zones_{};  // By SlotUse.
   uint32_t untried_zone_count_ = 0;
   uint32_t slot_zone_count_ = 0;
+  uint32_t borrowed_zone_count_ = 0;
   uint64_t hole_count_ = 0;
   bool should_fill_holes_ = false;
   bool is_backing_exhausted_ = false;

@@ -13,12 +13,18 @@ constexpr Duration kSlowReadTime = kRenewalInterval / 2;
 constexpr Duration kLeaseDuration = 2s;
 constexpr Duration kTakeoverDelay = 3s;
 constexpr Duration kLockPollInterval = 10ms;
+constexpr Duration kSlotPollInterval = 100ms;
 
 Status make_busy_error(std::string_view relation) {
   return make_error(ErrorCode::kAlreadyExists,
                     "it is {} a drive that another target process has open; list each drive on one target, "
                     "and do not format it",
                     relation);
+}
+
+Status make_unknown_owner_error(const Status& error) {
+  return make_error(ErrorCode::kIoError, "cannot determine whether another target has the drive open: {}",
+                    error);
 }
 
 // Processes that cannot see each other's locks must differ, so that one requests a takeover from the other.
@@ -31,8 +37,9 @@ uint32_t compute_owner_id(std::string_view target_name, const Drive& drive, cons
 
 LeasedDrive::LeasedDrive(Environment& environment, std::unique_ptr<Drive> drive, HostLocks& host_locks,
                          std::string_view target_name)
-    : environment_(environment),
-      drive_(std::move(drive)),
+    : WriteFilteringDrive(*drive),
+      environment_(environment),
+      owned_drive_(std::move(drive)),
       host_locks_(host_locks),
       nonce_(uint64_t{compute_owner_id(target_name, *drive_, host_locks)} << 32 |
              environment.get_random()() >> 32 | 1),
@@ -43,35 +50,52 @@ bool LeasedDrive::is_foreign(const Result<uint64_t>& nonce) const {
   return nonce.is_ok() && *nonce != 0 && *nonce >> 32 != nonce_ >> 32;
 }
 
-Task<bool> LeasedDrive::is_request_intact() {
+Task<Status> LeasedDrive::check_request() {
   const Result<uint64_t> request = co_await read_nonce(*drive_, NonceSlot::kTakeoverRequest);
-  co_return request.is_ok() && *request == nonce_;
+  if (!request.is_ok()) co_return make_unknown_owner_error(request.get_status());
+  co_return *request == nonce_ ? Status() : make_busy_error("a second path to");
 }
 
-Task<Status> LeasedDrive::acquire_lease() {
+Task<Status> LeasedDrive::acquire_lease(NoSpaceCallback on_no_space) {
   const Result<uint64_t> request = co_await read_nonce(*drive_, NonceSlot::kTakeoverRequest);
   const Result<uint64_t> owner = co_await read_nonce(*drive_, NonceSlot::kTarget);
+  const auto is_locked = [this](const Result<uint64_t>& nonce) {
+    return nonce.is_ok() && host_locks_.is_held_by_other_process(*nonce);
+  };
   // A paused owner erases no request, and one that was just killed may still hold its lock.
   const TimePoint deadline = environment_.get_time() + kTakeoverDelay;
-  while (owner.is_ok() && host_locks_.is_held_by_other_process(*owner)) {
+  while (is_locked(owner) || is_locked(request)) {
     if (environment_.get_time() >= deadline) co_return make_busy_error("a second path to, or a copy of,");
     co_await sleep_for(environment_, kLockPollInterval);
   }
-  bool has_requested = false;
-  if (is_foreign(owner) || is_foreign(request))
-    has_requested = (co_await write_nonce(*drive_, NonceSlot::kTakeoverRequest, nonce_)).is_ok();
-  if (has_requested) {
+  const bool is_owner_unknown = !owner.is_ok() && (!request.is_ok() || *request == 0);
+  const bool needs_takeover = is_foreign(owner) || is_foreign(request) || is_owner_unknown;
+  SpaceAwaitingDrive awaiting_drive(environment_, *drive_, std::move(on_no_space));
+  Drive& drive = needs_takeover ? awaiting_drive : *drive_;
+  if (needs_takeover) {
+    const Status status = co_await write_nonce(drive, NonceSlot::kTakeoverRequest, nonce_);
+    if (!status.is_ok()) co_return make_unknown_owner_error(status);
     co_await sleep_for(environment_, kTakeoverDelay);
-    if (!co_await is_request_intact()) co_return make_busy_error("a second path to");
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await check_request());
   }
   host_locks_.set_lock(nonce_, true);
-  is_nonce_stored_ = (co_await write_nonce(*drive_, NonceSlot::kTarget, nonce_)).is_ok();
-  if (has_requested) {
+  is_nonce_stored_ = (co_await write_nonce(drive, NonceSlot::kTarget, nonce_)).is_ok();
+  if (needs_takeover) {
     // An owner that erases the request after this read finds the new nonce.
-    if (!co_await is_request_intact()) co_return make_busy_error("a second path to");
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await check_request());
   }
   tasks_.spawn(renew_periodically());
   co_return Status();
+}
+
+// The rewrite could hide a takeover, so it counts as a request, which a new owner has time to erase.
+Task<> LeasedDrive::wait_for_readable_slot() {
+  std::ignore = co_await write_nonce(*drive_, NonceSlot::kTakeoverRequest, nonce_);
+  const TimePoint deadline = environment_.get_time() + kTakeoverDelay;
+  while (environment_.get_time() < deadline) {
+    co_await sleep_for(environment_, kSlotPollInterval);
+    if ((co_await read_nonce(*drive_, NonceSlot::kTarget)).is_ok()) co_return;
+  }
 }
 
 Task<Status> LeasedDrive::verify_ownership() {
@@ -83,8 +107,13 @@ Task<Status> LeasedDrive::verify_ownership() {
   Result<uint64_t> owner = co_await read_nonce(*drive_, NonceSlot::kTarget);
   // A failed read can take longer than a takeover.
   if (!owner.is_ok() && request.is_ok()) request = co_await read_nonce(*drive_, NonceSlot::kTakeoverRequest);
-  // The store decides whether an unreadable drive has failed. A write here could hide a takeover.
-  if (!owner.is_ok() && !request.is_ok()) co_return Status();
+  // The store decides whether an unreadable drive has failed.
+  while (!owner.is_ok() && !request.is_ok()) {
+    co_await wait_for_readable_slot();
+    owner = co_await read_nonce(*drive_, NonceSlot::kTarget);
+    request = co_await read_nonce(*drive_, NonceSlot::kTakeoverRequest);
+    TWINBLOCK_CO_RETURN_IF_ERROR(failure_);
+  }
 
   const bool may_have_request = !request.is_ok() || is_foreign(request);
   if (!is_request_erased() && owner.is_ok() && !is_foreign(owner)) {
@@ -106,6 +135,7 @@ Task<> LeasedDrive::renew_lease(TimePoint required_time) {
   if (required_time < lease_end_time_ || !failure_.is_ok()) co_return;
   const TimePoint start_time = environment_.get_time();
   if (Status status = co_await verify_ownership(); !status.is_ok()) failure_ = std::move(status);
+  if (last_required_time_ >= lease_end_time_) ++awaited_renewal_count_;
   lease_end_time_ = start_time + kLeaseDuration;
 }
 
@@ -125,6 +155,29 @@ void LeasedDrive::close() {
   tasks_.cancel_all();
   host_locks_.set_lock(nonce_, false);
   drive_->close();
+}
+
+Task<Status> check_no_lease(Environment& environment, Drive& drive) {
+  bool may_have_owner = false;
+  for (const NonceSlot slot : {NonceSlot::kTarget, NonceSlot::kTakeoverRequest}) {
+    const Result<uint64_t> nonce = co_await read_nonce(drive, slot);
+    may_have_owner |= nonce.is_ok() ? *nonce != 0 : nonce.get_code() != ErrorCode::kOutOfRange;
+  }
+  if (!may_have_owner) co_return Status();
+  const uint64_t nonce = environment.get_random()() | 1;
+  if (const Status status = co_await write_nonce(drive, NonceSlot::kTakeoverRequest, nonce); !status.is_ok())
+    co_return make_unknown_owner_error(status);
+  const TimePoint deadline = environment.get_time() + kTakeoverDelay;
+  while (environment.get_time() < deadline) {
+    co_await sleep_for(environment, kSlotPollInterval);
+    const Result<uint64_t> request = co_await read_nonce(drive, NonceSlot::kTakeoverRequest);
+    if (!request.is_ok()) co_return make_unknown_owner_error(request.get_status());
+    if (*request != nonce) {
+      co_return make_error(ErrorCode::kBusy, "{} is a second path to a drive that a running target has open",
+                           drive.get_path());
+    }
+  }
+  co_return Status();
 }
 
 }  // namespace twinblock

@@ -8,47 +8,33 @@
 #include <memory>
 #include <optional>
 
-#include "io/drive.h"
 #include "io/host_locks.h"
 #include "io/task_scope.h"
+#include "target/space_awaiting_drive.h"
 
 namespace twinblock {
 
-class LeasedDrive final : public Drive {
+class LeasedDrive final : public WriteFilteringDrive {
  public:
   LeasedDrive(Environment& environment, std::unique_ptr<Drive> drive, HostLocks& host_locks,
               std::string_view target_name);
   ~LeasedDrive() override { host_locks_.set_lock(nonce_, false); }
 
   // Fails with kAlreadyExists if another process uses the medium. Precondition: the drive is formatted.
-  Task<Status> acquire_lease();
+  Task<Status> acquire_lease(NoSpaceCallback on_no_space);
+  // Counts the renewals for which a write has waited.
+  uint64_t get_awaited_renewal_count() const { return awaited_renewal_count_; }
   // Empty if the drive has refused its write.
   std::optional<uint64_t> get_stored_nonce() const {
     return is_nonce_stored_ ? std::optional(nonce_) : std::nullopt;
   }
 
-  const std::string& get_path() const override { return drive_->get_path(); }
-  uint64_t get_size_bytes() const override { return drive_->get_size_bytes(); }
-  HardwareIds get_hardware_ids() const override { return drive_->get_hardware_ids(); }
-  uint32_t get_alignment_bytes() const override { return drive_->get_alignment_bytes(); }
-  uint32_t get_preferred_write_bytes() const override { return drive_->get_preferred_write_bytes(); }
-  bool is_inline() const override { return drive_->is_inline(); }
-  bool has_unwritten_extents() const override { return drive_->has_unwritten_extents(); }
-  bool is_preallocated() const override { return drive_->is_preallocated(); }
-
-  Task<Status> read(uint64_t offset_bytes, MutableByteSpan data) override {
-    return drive_->read(offset_bytes, data);
-  }
-  Task<Status> read_uncached(uint64_t offset_bytes, MutableByteSpan data) override {
-    return drive_->read_uncached(offset_bytes, data);
-  }
   Task<Status> write_durably(uint64_t offset_bytes, ByteSpan data) override {
     return run_with_lease([=, this] { return drive_->write_durably(offset_bytes, data); });
   }
   Task<Status> write(std::span<const DriveWrite> writes) override {
     return run_with_lease([=, this] { return drive_->write(writes); });
   }
-  Task<Status> sync() override { return drive_->sync(); }
   Task<Status> allocate(uint64_t offset_bytes, uint64_t size_bytes) override {
     return run_with_lease([=, this] { return drive_->allocate(offset_bytes, size_bytes); });
   }
@@ -60,12 +46,16 @@ class LeasedDrive final : public Drive {
  private:
   template <typename StartIo>
   Task<Status> run_with_lease(StartIo start_io) {
-    if (const TimePoint now = environment_.get_time(); now >= lease_end_time_) co_await renew_lease(now);
+    if (const TimePoint now = environment_.get_time(); now >= lease_end_time_) {
+      last_required_time_ = now;
+      co_await renew_lease(now);
+    }
     TWINBLOCK_CO_RETURN_IF_ERROR(failure_);
     co_return co_await start_io();
   }
   bool is_foreign(const Result<uint64_t>& nonce) const;
-  Task<bool> is_request_intact();
+  Task<Status> check_request();
+  Task<> wait_for_readable_slot();
   // Erases a takeover request by overwriting it with nonce_, and rewrites a slot that is unreadable.
   Task<Status> verify_ownership();
   // Afterwards the lease ends later than `required_time`, or the drive has failed.
@@ -73,14 +63,19 @@ class LeasedDrive final : public Drive {
   Task<> renew_periodically();
 
   Environment& environment_;
-  std::unique_ptr<Drive> drive_;
+  std::unique_ptr<Drive> owned_drive_;
   HostLocks& host_locks_;
   const uint64_t nonce_;  // The upper half identifies the target, its host and its lock namespace.
   bool is_nonce_stored_ = false;
   TimePoint lease_end_time_;
+  TimePoint last_required_time_ = TimePoint::min();
+  uint64_t awaited_renewal_count_ = 0;
   Status failure_;
   Semaphore renewal_lock_;
   TaskScope tasks_;
 };
+
+// Requests a takeover, and fails with kBusy if an owner erases that request.
+Task<Status> check_no_lease(Environment& environment, Drive& drive);
 
 }  // namespace twinblock

@@ -4,7 +4,6 @@
 
 #include "io/synchronization.h"
 #include "store/medium_nonce.h"
-#include "target/leased_drive.h"
 
 namespace twinblock {
 namespace {
@@ -33,8 +32,10 @@ std::vector<MediumClaims::Claim> MediumClaims::list_claims(const std::string& dr
   return claims;
 }
 
-Task<Status> MediumClaims::claim_medium(Environment& environment, std::unique_ptr<Drive>& drive,
-                                        std::string drive_uuid, std::string target_name) {
+Task<Result<const LeasedDrive*>> MediumClaims::claim_medium(Environment& environment,
+                                                            std::unique_ptr<Drive>& drive,
+                                                            std::string drive_uuid, std::string target_name,
+                                                            NoSpaceCallback on_no_space) {
   const UuidLock uuid_lock = co_await lock_uuid(environment, drive_uuid);
   const std::vector<Claim> claims = list_claims(drive_uuid);
   for (const Claim& claim : claims) {
@@ -47,12 +48,12 @@ Task<Status> MediumClaims::claim_medium(Environment& environment, std::unique_pt
   }
   drive = std::make_unique<LeasedDrive>(environment, std::move(drive), host_locks_, target_name);
   auto& leased_drive = static_cast<LeasedDrive&>(*drive);
-  TWINBLOCK_CO_RETURN_IF_ERROR(co_await leased_drive.acquire_lease());
+  TWINBLOCK_CO_RETURN_IF_ERROR(co_await leased_drive.acquire_lease(std::move(on_no_space)));
   Claim claim{drive.get(), drive->get_path(), drive_uuid, leased_drive.get_stored_nonce()};
   const std::scoped_lock lock(mutex_);
   claimed_uuids_.insert(drive_uuid);
   claims_.push_back(std::move(claim));
-  co_return Status();
+  co_return &leased_drive;
 }
 
 void MediumClaims::release_medium(const Drive& drive) {

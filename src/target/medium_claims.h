@@ -15,6 +15,7 @@
 #include "io/drive.h"
 #include "io/environment.h"
 #include "io/host_locks.h"
+#include "target/leased_drive.h"
 
 namespace twinblock {
 
@@ -29,9 +30,10 @@ class MediumClaims {
   // The empty UUID stands for all blank drives.
   Task<UuidLock> lock_uuid(Environment& environment, std::string drive_uuid);
   // Fails with kAlreadyExists if this or another process has claimed the medium of `drive`. Wraps `drive` in
-  // a LeasedDrive.
-  Task<Status> claim_medium(Environment& environment, std::unique_ptr<Drive>& drive, std::string drive_uuid,
-                            std::string target_name);
+  // a LeasedDrive, and returns that.
+  Task<Result<const LeasedDrive*>> claim_medium(Environment& environment, std::unique_ptr<Drive>& drive,
+                                                std::string drive_uuid, std::string target_name,
+                                                NoSpaceCallback on_no_space);
   void release_medium(const Drive& drive);
   bool was_uuid_claimed(const std::string& drive_uuid);
 

@@ -20,6 +20,7 @@ constexpr int kHungCheckCount = 15;
 constexpr Duration kUsageReportInterval = 5s;
 constexpr uint64_t kUsageStepsPerDrive = 256;
 constexpr Duration kNoSpaceRetryDelay = 250ms;
+constexpr Duration kNoSpaceReportTime = 3s;
 constexpr std::string_view kProbeKey = "probe";  // No record has it.
 
 }  // namespace
@@ -47,6 +48,14 @@ Task<> TargetDrive::open(std::function<void()> on_no_space) {
   if (used_uuids_ || status.get_code() == ErrorCode::kNotFound ||
       status.get_code() == ErrorCode::kAlreadyExists)
     close_medium();
+}
+
+void TargetDrive::report_no_space(const Status& status) {
+  const Status error = make_error(ErrorCode::kNoSpace, "{}; free some space, and the drive {}",
+                                  status.get_message(), is_opening_ ? "opens" : "continues");
+  if (is_opening_) error_ = error;
+  const TimePoint now = shard_.environment.get_time();
+  if (std::exchange(no_space_until_, now + kNoSpaceReportTime) <= now) spdlog::warn("{}", error);
 }
 
 void TargetDrive::close_medium() {
@@ -82,17 +91,23 @@ Task<Status> TargetDrive::open_store(std::function<void()> on_no_space) {
     co_return make_error(ErrorCode::kPermissionDenied, "the drive belongs to cluster {}, not {}",
                          identity->cluster_id, options.cluster_id);
   }
+  const NoSpaceCallback handle_no_space = [this, on_no_space](const Status& status) {
+    const bool is_first_of_opening = is_opening_ && error_.get_code() != ErrorCode::kNoSpace;
+    report_no_space(status);
+    if (is_first_of_opening) on_no_space();
+  };
   bool is_uuid_used = used_uuids_ && used_uuids_->contains(drive_uuid_);
   if (MediumClaims* claims = options.medium_claims) {
     is_uuid_used |= used_uuids_ && claims->was_uuid_claimed(drive_uuid_);
-    if (Status status =
-            co_await claims->claim_medium(shard_.environment, drive_, drive_uuid_, options.target_name);
-        !status.is_ok()) {
-      drive_uuid_.clear();
-      co_return status;
-    }
+    // A registration must not name the drive before it is known to be no second path.
+    const auto lease = co_await claims->claim_medium(
+        shard_.environment, drive_, std::exchange(drive_uuid_, {}), options.target_name, handle_no_space);
+    if (!lease.is_ok()) co_return lease.get_status();
+    drive_uuid_ = identity->drive_uuid;
+    leased_drive_ = *lease;
   }
-  auto store = co_await open_block_store(shard_.environment, *drive_, options.store);
+  space_awaiting_drive_ = std::make_unique<SpaceAwaitingDrive>(shard_.environment, *drive_, handle_no_space);
+  auto store = co_await open_block_store(shard_.environment, *space_awaiting_drive_, options.store);
   if (!store.is_ok()) co_return store.get_status();
   const auto records = decode_records((*store)->get_records());
   if (!records.is_ok()) co_return records.get_status();
@@ -102,13 +117,7 @@ Task<Status> TargetDrive::open_store(std::function<void()> on_no_space) {
   }
 
   opened_commit_sequence_ = (*store)->get_statistics().commit_sequence;
-  const std::function<void(const Status&)> report_no_space = [&](const Status& status) {
-    error_ =
-        make_error(ErrorCode::kNoSpace, "{}; free some space, and the drive opens", status.get_message());
-    spdlog::warn("{}", error_);
-    on_no_space();
-  };
-  TWINBLOCK_CO_RETURN_IF_ERROR(co_await witness_.start(shard_, **store, *drive_, report_no_space));
+  TWINBLOCK_CO_RETURN_IF_ERROR(co_await witness_.start(shard_, **store, *drive_, handle_no_space));
   store_ = std::move(*store);
   stored_revision_ = records->highest_metadata_revision.number;
   shard_.metadata_revision = std::max(shard_.metadata_revision, records->highest_metadata_revision);
@@ -321,8 +330,11 @@ bool TargetDrive::check_health() {
   }
   if (scrub_) scrub_->check_failure_count();
   if (lost_blocks_) lost_blocks_->update_counts();
-  const bool is_stalled =
-      statistics.oldest_drive_io_start && statistics.oldest_drive_io_start == oldest_io_start_;
+  // The wait for the lease and the write itself are separate IOs.
+  const uint64_t renewal_count = leased_drive_ == nullptr ? 0 : leased_drive_->get_awaited_renewal_count();
+  const bool is_stalled = std::exchange(awaited_renewal_count_, renewal_count) == renewal_count &&
+                          statistics.oldest_drive_io_start &&
+                          statistics.oldest_drive_io_start == oldest_io_start_;
   oldest_io_start_ = statistics.oldest_drive_io_start;
   stalled_check_count_ = is_stalled ? stalled_check_count_ + 1 : 0;
   const bool is_hung = stalled_check_count_ >= kHungCheckCount;
@@ -330,6 +342,9 @@ bool TargetDrive::check_health() {
   spdlog::warn("drive {} {}", get_path(), is_hung ? "does not complete IO" : "completes IO again");
   health_ = is_hung ? pb::DRIVE_HEALTH_HUNG : pb::DRIVE_HEALTH_OK;
   error_ = is_hung ? Status(ErrorCode::kTimeout, "an IO has been outstanding for over 3 s") : Status();
+  if (is_hung && shard_.environment.get_time() < no_space_until_)
+    error_ = Status(ErrorCode::kNoSpace,
+                    "its file system is too full for an overwrite; free some space, and the drive continues");
   return true;
 }
 

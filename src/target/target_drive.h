@@ -15,6 +15,8 @@
 
 namespace twinblock {
 
+class LeasedDrive;
+
 enum class RequestKind : uint8_t { kRead, kWrite };
 
 enum class DriveAdmission : uint8_t { kFirstOpening, kNewlyFormatted };
@@ -104,6 +106,7 @@ class TargetDrive {
 
  private:
   Task<Result<DriveIdentity>> format_blank_drive();
+  void report_no_space(const Status& status);
   void close_medium();
   Task<Status> open_store(std::function<void()> on_no_space);
   Task<> write_descriptor(VolumeId volume_id);
@@ -115,6 +118,8 @@ class TargetDrive {
 
   ShardContext& shard_;
   std::unique_ptr<Drive> drive_;
+  const LeasedDrive* leased_drive_ = nullptr;
+  std::unique_ptr<Drive> space_awaiting_drive_;  // The store's view of drive_.
   size_t index_;
   DriveWitness witness_;
   std::unique_ptr<BlockStore> store_;
@@ -130,6 +135,8 @@ class TargetDrive {
   std::optional<uint64_t> final_commit_sequence_;
   std::optional<TimePoint> oldest_io_start_;
   int stalled_check_count_ = 0;
+  uint64_t awaited_renewal_count_ = 0;
+  TimePoint no_space_until_;  // Shortly after the last refused write.
   uint64_t window_commit_count_ = 0;
   Duration window_commit_time_{};
   Duration mean_commit_latency_{};

@@ -2,18 +2,19 @@
 
 import subprocess
 
+import pytest
+
 from drive_support import list_drive_states, move_to_small_file_system
 from frontend_support import run_program
-from harness.known_issue import expect_defect, known_issue
+from harness.machine import wait_until
 from harness.media import erase_cluster
-from recovery_support import MIB, open_volume, write_pattern
-from test_space_exhaustion import get_error_number
+from recovery_support import MIB, check_pattern, open_volume, write_pattern
 
 TARGET = "target-1"
 
 
-@known_issue("a full copy-on-write file system fails the drive")
-def test_drive_with_a_reflink_survives_a_full_file_system(start_cluster, exit_stack):
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_drive_with_a_reflink_survives_a_full_file_system(start_cluster, exit_stack, is_restarted):
     cluster = start_cluster(targets=3)
     erase_cluster(cluster)
     move_to_small_file_system(cluster, TARGET, "xfs", exit_stack)
@@ -25,6 +26,17 @@ def test_drive_with_a_reflink_survives_a_full_file_system(start_cluster, exit_st
         run_program("cp", "--reflink=always", path, path.with_name("snapshot"))
         subprocess.run(["cp", "/dev/zero", path.with_name("filler")], capture_output=True)
         cluster.resume(TARGET)
-        get_error_number(lambda: write_pattern(handle, "new", 32 * MIB))
-    with expect_defect():
-        assert "failed" not in list_drive_states(cluster, TARGET)
+        if is_restarted:
+            cluster.kill(TARGET)
+            cluster.start()
+
+        def write_and_check_log():
+            write_pattern(handle, "new", 32 * MIB)
+            return "free some space" in cluster.read_log(TARGET)
+
+        wait_until(write_and_check_log, "a refused write", 30)
+        path.with_name("filler").unlink()
+        wait_until(lambda: list_drive_states(cluster, TARGET) == ["up"], "the drive", 30)
+        write_pattern(handle, "last", 32 * MIB)
+        check_pattern(handle, "last", 32 * MIB)
+    assert "has failed" not in cluster.read_log(TARGET)

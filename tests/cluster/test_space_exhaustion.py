@@ -9,7 +9,7 @@ from drive_support import link_blank_drive, move_to_small_file_system
 from frontend_support import connect_nbd, run_program
 from harness.known_issue import expect_defect, known_issue
 from harness.media import erase_cluster
-from recovery_support import MIB, erase_metadata, recover_with_all_targets, write_pattern
+from recovery_support import MIB, check_pattern, erase_metadata, recover_with_all_targets, write_pattern
 
 GIB = 1 << 30
 
@@ -43,7 +43,6 @@ def test_nearly_full_pool_accepts_overwrites_after_the_loss_of_a_target(start_cl
         assert error_number == 0
 
 
-@known_issue("a full file system fails a drive file that is subject to copy-on-write", is_strict=False)
 def test_full_file_system_does_not_fail_a_copy_on_write_file(start_cluster, exit_stack):
     cluster = start_cluster(targets=2)
     erase_cluster(cluster)
@@ -55,8 +54,8 @@ def test_full_file_system_does_not_fail_a_copy_on_write_file(start_cluster, exit
     error_number = get_error_number(
         lambda: [write_pattern(handle, "data", size * MIB) for size in (32, 32, 400)]
     )
-    with expect_defect():
-        assert error_number == errno.ENOSPC
+    assert error_number == errno.ENOSPC
+    check_pattern(handle, "data", 32 * MIB)
 
 
 def test_recovery_restores_a_volume_change_that_full_drives_have_confirmed(start_cluster, exit_stack):

@@ -31,6 +31,10 @@ constexpr size_t kMinAllocationStepBytes = 16 << 10;
 constexpr size_t kMaxAllocationStepBytes = 1 << 20;
 constexpr Duration kMaxAllocationDeferral = 100us;
 constexpr Duration kCancelledRequestPollInterval = 10ms;
+// A copy-on-write file leaves this part of its file system, up to the maximum, for its overwrites.
+constexpr uint64_t kOverwriteReserveDivisor = 4;
+constexpr uint64_t kMaxOverwriteReserveBytes = 1 << 30;
+constexpr int64_t kZfsSuperMagic = 0x2fc12fc1;
 
 struct DriveProperties {
   uint64_t size_bytes = 0;
@@ -43,6 +47,7 @@ struct DriveProperties {
   bool has_unwritten_extents = false;
   bool is_preallocated = false;
   bool is_buffered = false;
+  bool is_copy_on_write = false;
   HardwareIds hardware_ids;
 };
 
@@ -138,6 +143,21 @@ bool is_range_allocated(int file, uint64_t offset_bytes, uint64_t size_bytes) {
   return true;
 }
 
+bool has_overwrite_reserve(int file, uint64_t added_bytes) {
+  struct statfs file_system{};
+  if (fstatfs(file, &file_system) != 0) return true;
+  const uint64_t unit_bytes = file_system.f_bsize;
+  return file_system.f_bavail * unit_bytes >=
+         added_bytes + std::min(file_system.f_blocks * unit_bytes / kOverwriteReserveDivisor,
+                                kMaxOverwriteReserveBytes);
+}
+
+// ZFS has no FIEMAP.
+bool has_data_in_range(int file, uint64_t offset_bytes, uint64_t size_bytes) {
+  const off_t data_offset = lseek(file, static_cast<off_t>(offset_bytes), SEEK_DATA);
+  return data_offset >= 0 && static_cast<uint64_t>(data_offset) < offset_bytes + size_bytes;
+}
+
 class FileDrive final : public Drive {
  public:
   FileDrive(LoopContext& context, std::string path, FileDescriptor file, DriveProperties properties)
@@ -149,6 +169,8 @@ class FileDrive final : public Drive {
     const std::string link = fmt::format("/proc/self/fd/{}", file_->get());
     FileDescriptor direct_file(open(link.c_str(), O_RDONLY | O_CLOEXEC | O_DIRECT));
     if (direct_file.is_valid()) direct_file_ = std::make_shared<FileDescriptor>(std::move(direct_file));
+    FileDescriptor sync_file(open(link.c_str(), O_RDONLY | O_CLOEXEC));
+    if (sync_file.is_valid()) sync_file_ = std::make_shared<FileDescriptor>(std::move(sync_file));
   }
 
   const std::string& get_path() const override { return path_; }
@@ -196,13 +218,17 @@ class FileDrive final : public Drive {
       co_return Status();
     }
     io_uring_sqe request{};
-    io_uring_prep_fsync(&request, file_->get(), IORING_FSYNC_DATASYNC);
-    const int result = co_await execute(request, create_resources());
+    const auto resources = create_resources();
+    if (sync_file_ != nullptr) resources->file = sync_file_;
+    io_uring_prep_fsync(&request, resources->file->get(), IORING_FSYNC_DATASYNC);
+    const int result = co_await execute(request, resources);
     co_return result < 0 ? make_system_error(-result, "sync " + path_) : Status();
   }
 
   Task<Status> allocate(uint64_t offset_bytes, uint64_t size_bytes) override {
     if (properties_.is_preallocated) co_return Status();
+    if (properties_.is_copy_on_write)
+      TWINBLOCK_CO_RETURN_IF_ERROR(co_await check_overwrite_reserve(offset_bytes, size_bytes));
     Status status = co_await change_allocation("allocate", FALLOC_FL_KEEP_SIZE, offset_bytes, size_bytes);
     if (status.get_code() != ErrorCode::kNoSpace || properties_.is_in_memory) co_return status;
     // A full XFS also refuses a range that is allocated already.
@@ -224,6 +250,7 @@ class FileDrive final : public Drive {
   void close() override {
     file_ = std::make_shared<FileDescriptor>();
     direct_file_.reset();
+    sync_file_.reset();
   }
 
  private:
@@ -254,6 +281,22 @@ class FileDrive final : public Drive {
     } while (result == -EINTR || result == -EAGAIN);
     guard.dismiss();
     co_return result;
+  }
+
+  Task<Status> check_overwrite_reserve(uint64_t offset_bytes, uint64_t size_bytes) {
+    const auto resources = create_resources();
+    const auto query_space = [resources, offset_bytes, size_bytes] {
+      const int file = resources->file->get();
+      const bool has_space = has_overwrite_reserve(file, size_bytes) ||
+                             has_data_in_range(file, offset_bytes, size_bytes) ||
+                             is_range_allocated(file, offset_bytes, size_bytes);
+      resources->result = has_space ? 0 : -ENOSPC;
+    };
+    co_await run_on_thread(context_, query_space, OnCancel::kDetach, kNoDeadline);
+    if (resources->result == 0) co_return Status();
+    co_return make_error(ErrorCode::kNoSpace,
+                         "{}: the rest of the copy-on-write file system is reserved for overwrites",
+                         describe_operation("allocate", offset_bytes, size_bytes));
   }
 
   // On a block device, fallocate() sends Write Zeroes. io_uring has no discard before Linux 6.12.
@@ -327,6 +370,10 @@ class FileDrive final : public Drive {
       }
       if (result <= 0) {
         const std::string operation = describe_operation(verb, offset_bytes, data.size());
+        // kNoSpace lets the caller repeat the write, but the next sync would not report a failed flush.
+        if (result == -ENOSPC &&
+            (properties_.is_buffered ? sync_file_ == nullptr : properties_.is_block_device))
+          co_return make_error(ErrorCode::kIoError, "{}", make_system_error(ENOSPC, operation));
         if (result < 0) co_return make_system_error(static_cast<int>(-result), operation);
         co_return make_error(ErrorCode::kIoError, "{}: the file was truncated", operation);
       }
@@ -378,6 +425,8 @@ class FileDrive final : public Drive {
   std::string path_;
   std::shared_ptr<const FileDescriptor> file_;
   std::shared_ptr<const FileDescriptor> direct_file_;  // If file_ is buffered and direct IO is possible.
+  // If file_ is buffered. Each descriptor gets a writeback error once, so a durable write cannot consume it.
+  std::shared_ptr<const FileDescriptor> sync_file_;
   DriveProperties properties_;
   bool supports_discard_ = true;
   CancelledRequests cancelled_requests_;
@@ -396,6 +445,11 @@ uint32_t read_queue_limit_bytes(const struct statx& status, const char* attribut
     if (uint32_t size_bytes = 0; file >> size_bytes) return size_bytes;
   }
   return kBlockSize;
+}
+
+bool is_on_realtime_device(int file) {
+  fsxattr attributes{};
+  return ioctl(file, FS_IOC_FSGETXATTR, &attributes) == 0 && (attributes.fsx_xflags & FS_XFLAG_REALTIME) != 0;
 }
 
 Result<DriveProperties> get_properties(int file, const std::string& path) {
@@ -420,6 +474,10 @@ Result<DriveProperties> get_properties(int file, const std::string& path) {
       const bool is_alignment_known =
           (status.stx_mask & STATX_DIOALIGN) != 0 && status.stx_dio_offset_align != 0;
       properties.alignment_bytes = is_alignment_known ? status.stx_dio_offset_align : kBlockSize;
+      // After a reflink XFS reports its block size, but still accepts the sectors of its device.
+      if (file_system.f_type == XFS_SUPER_MAGIC && !is_on_realtime_device(file))
+        properties.alignment_bytes =
+            std::min(properties.alignment_bytes, read_queue_limit_bytes(status, "logical_block_size"));
     }
   } else {
     return make_error(ErrorCode::kInvalidArgument, "{} is neither a regular file nor a block device", path);
@@ -461,6 +519,15 @@ Status disable_copy_on_write(int file, const std::string& path) {
   return {};
 }
 
+bool is_copy_on_write(int file) {
+  struct statfs file_system{};
+  int flags = 0;
+  if (fstatfs(file, &file_system) != 0) return false;
+  return file_system.f_type == kZfsSuperMagic ||
+         (file_system.f_type == BTRFS_SUPER_MAGIC && ioctl(file, FS_IOC_GETFLAGS, &flags) == 0 &&
+          (flags & FS_NOCOW_FL) == 0);
+}
+
 Status make_open_error(int error_number, const std::string& path) {
   if (error_number != EWOULDBLOCK && error_number != EBUSY)
     return make_system_error(error_number, "open " + path);
@@ -481,6 +548,7 @@ Result<std::unique_ptr<Drive>> open_file_drive(LoopContext& context, const std::
   if (!properties->is_block_device && !options.is_read_only) {
     if (flock(file.get(), LOCK_EX | LOCK_NB) != 0) return make_open_error(errno, path);
     TWINBLOCK_RETURN_IF_ERROR(disable_copy_on_write(file.get(), path));
+    properties->is_copy_on_write = is_copy_on_write(file.get());
     // After the lock, because lseek() waits for the IO of a holder whose drive is hung.
     properties->has_unwritten_extents =
         !properties->is_in_memory &&

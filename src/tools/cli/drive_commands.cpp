@@ -11,6 +11,7 @@
 #include "protocol/status_states.h"
 #include "protocol/uuid.h"
 #include "store/block_store.h"
+#include "target/leased_drive.h"
 #include "tools/cli/drive_aliases.h"
 #include "tools/cli/drive_history.h"
 #include "tools/cli/drive_signatures.h"
@@ -152,6 +153,7 @@ Status check_overwrite(UringEnvironment& environment, Drive& drive, const Target
           drive.get_path(), status);
     }
   }
+  TWINBLOCK_RETURN_IF_ERROR(run_task(environment, check_no_lease(environment, drive)));
   fmt::print(stderr, "destroying all data on {} ({})\n", drive.get_path(),
              escape_control_characters(content));
   return {};

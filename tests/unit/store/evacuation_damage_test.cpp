@@ -1,6 +1,4 @@
 // Evacuation of zones with damaged blocks that no read has found.
-#include <gtest/gtest-spi.h>
-
 #include "unit/store/store_harness.h"
 
 namespace twinblock {
@@ -22,7 +20,8 @@ class EvacuationDamageTest : public testing::Test, public StoreHarness {
   // Overwrites half of the blocks, and none of the damaged ones. Stops at the first error.
   Status overwrite_intact_blocks(uint64_t version) {
     for (uint32_t block = 1; block < block_count; block += kDamageStride)
-      TWINBLOCK_RETURN_IF_ERROR(try_write({block, kDamageStride / 2, version}).get_status());
+      TWINBLOCK_RETURN_IF_ERROR(
+          try_write({block, std::min(kDamageStride / 2, block_count - block), version}).get_status());
     return {};
   }
 
@@ -82,7 +81,8 @@ class ExhaustedZonesTest : public EvacuationDamageTest {
 };
 
 TEST_F(ExhaustedZonesTest, UnreadableBlocksCanBeRestored) {
-  ASSERT_EQ(overwrite_intact_blocks(11).get_code(), ErrorCode::kNoSpace);
+  ASSERT_TRUE(overwrite_intact_blocks(11).is_ok());
+  ASSERT_EQ(try_write({block_count, 1, 11}).get_code(), ErrorCode::kNoSpace);
   for (uint32_t block = 1; block < block_count && try_write({block, 1, 12}).is_ok();) block += kDamageStride;
 
   const std::vector<BlockRange> blocks = store->list_damaged_blocks({}, block_count);
@@ -94,11 +94,14 @@ TEST_F(ExhaustedZonesTest, UnreadableBlocksCanBeRestored) {
   EXPECT_TRUE(try_write({1, kDamageStride / 2, 13}).is_ok());
 }
 
-using KnownIssueOfEvacuation = ExhaustedZonesTest;
-
-TEST_F(KnownIssueOfEvacuation, UnreadableBlocksLeaveSpaceForOverwritesOnAFullDrive) {
-  const bool is_written = overwrite_intact_blocks(11).is_ok();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_written), "is_written");
+TEST_F(ExhaustedZonesTest, UnreadableBlocksLeaveSpaceForOverwritesOnAFullDrive) {
+  for (uint32_t block = block_count; try_write({block, 1, 10}).is_ok();) ++block;
+  for (uint64_t version = 11; version < 15; ++version) {
+    ASSERT_TRUE(overwrite_intact_blocks(version).is_ok()) << version;
+    restart();
+  }
+  for (uint32_t block = 0; block + 64 <= block_count; block += 64)
+    ASSERT_TRUE(try_write({block, 64, 15}).is_ok()) << block;
 }
 
 TEST_F(EvacuationDamageTest, UnreadableBlocksLeaveSpaceForOverwrites) {

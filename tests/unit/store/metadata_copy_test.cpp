@@ -1,6 +1,4 @@
 // The second copies of log entries and checkpoint pages, and the upgrade to their format.
-#include <gtest/gtest-spi.h>
-
 #include "unit/store/store_harness.h"
 
 namespace twinblock {
@@ -151,15 +149,15 @@ TEST(FormatUpgrade, CheckpointsTheWritesThatHaveOneCopy) {
   EXPECT_TRUE(harness.has_block(0, 1));
 }
 
-TEST(KnownIssue, UpgradeOfAnEmptyDriveCopiesItsFirstRecord) {
+TEST(FormatUpgrade, CopiesTheFirstRecordOfAnEmptyDrive) {
   StoreHarness harness(16 << 20);
   harness.use_format_version_1();
   ASSERT_TRUE(harness.simulation.run_task(harness.store->put_record("key", "value")).is_ok());
   ASSERT_TRUE(harness.simulation.run_task(harness.store->upgrade_format()).is_ok());
   harness.simulation.run_for(5s);
   harness.disk->make_unreadable(harness.read_superblock().geometry.get_zone_offset(1));
-  const bool is_open = harness.open().is_ok();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_open), "is_open");
+  ASSERT_TRUE(harness.open().is_ok());
+  EXPECT_EQ(harness.store->get_records().at("key"), "value");
 }
 
 TEST(FormatUpgrade, LeavesTheRepairReserveOfADriveThatIsFullOfDiscards) {
