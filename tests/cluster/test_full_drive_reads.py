@@ -7,9 +7,11 @@ import pytest
 
 from drive_support import link_blank_drive
 from frontend_support import connect_nbd
+from harness.known_issue import expect_defect, known_issue
 from harness.machine import wait_until
 from harness.media import erase_cluster
 from recovery_support import BLOCK_SIZE, MIB, check_pattern, open_volume, write_pattern
+from test_space_exhaustion import get_error_number
 
 WRITTEN_BYTES = 24 * MIB
 REFUSED_BYTES = 16 * MIB
@@ -21,13 +23,13 @@ def send_refused_write(handle):
     assert error.value.errnum == errno.ENOSPC
 
 
-def fill_smaller_mirror(start_cluster):
+def fill_smaller_mirror(start_cluster, **serve_options):
     """Leaves more blocks of a failed write on target-1 than fit in the repair reserve of target-2."""
     cluster = start_cluster(targets=2, drive_size="32M", overcommit=10)
     erase_cluster(cluster)
     link_blank_drive(cluster.get_drive_path("target-1"), cluster.work_directory, 256 * MIB)
     cluster.start()
-    server = cluster.serve(cluster.create_volume("data", "64M"))
+    server = cluster.serve(cluster.create_volume("data", "64M"), **serve_options)
     handle = connect_nbd(server.get_uri())
     write_pattern(handle, "data", WRITTEN_BYTES)
     send_refused_write(handle)
@@ -93,3 +95,16 @@ def test_fence_completes_between_cut_mirrors_of_which_one_is_full(start_cluster)
     cluster.network.cut([cluster.get_host("target-1")], [cluster.get_host("target-2")])
     handle = connect_nbd(cluster.serve("data", preempt=True).get_uri())
     check_pattern(handle, "data", WRITTEN_BYTES)
+
+
+@known_issue("a fenced write that a full drive has refused is not reverted beside another writer")
+def test_refused_write_is_readable_beside_a_remaining_writer(start_cluster):
+    cluster, server, handle = fill_smaller_mirror(start_cluster, mode="shared")
+    other_handle = connect_nbd(cluster.serve("data", mode="shared").get_uri())
+    write_pattern(other_handle, "data", MIB)
+    handle.shutdown()
+    assert server.terminate() == 0
+    error_number = get_error_number(lambda: list_applied_blocks(other_handle))
+    assert error_number in (0, errno.ENOSPC)
+    with expect_defect():
+        assert error_number == 0

@@ -3,6 +3,7 @@
 import pytest
 
 from drive_support import find_offset, flip_bit, get_map_page_offset, read_block
+from harness.known_issue import expect_defect, known_issue
 from harness.machine import wait_until
 from maintenance_support import wait_for_problem
 from operations_support import get_problems
@@ -22,15 +23,14 @@ def test_salvage_keeps_the_blocks_of_a_page_whose_fault_has_ended(start_cluster)
     check_volume(cluster, "data", VOLUME_BYTES)
 
 
-def lose_first_page(start_cluster):
-    """Returns the cluster, and the offset of the flipped bit for each drive path."""
-    cluster, target_ids = start_with_stored_maps(start_cluster, targets=2)
+def lose_first_page(cluster, target_ids):
+    """Returns the offset of the flipped bit for each drive path."""
     offsets = {path: get_map_page_offset(path) + 24 for path in map(cluster.get_drive_path, target_ids)}
     for path, offset_bytes in offsets.items():
         flip_bit(path, offset_bytes)
     find_damage(cluster)
     wait_for_problem(cluster, cause="lost_blocks")
-    return cluster, offsets
+    return offsets
 
 
 def wait_for_first_block(cluster):
@@ -42,7 +42,8 @@ def wait_for_first_block(cluster):
 
 @pytest.mark.parametrize("drive_index", [0, 1])
 def test_only_copy_keeps_the_blocks_of_a_page_whose_fault_has_ended(start_cluster, drive_index):
-    cluster, offsets = lose_first_page(start_cluster)
+    cluster, target_ids = start_with_stored_maps(start_cluster, targets=2)
+    offsets = lose_first_page(cluster, target_ids)
     flip_bit(*list(offsets.items())[drive_index])
     wait_for_first_block(cluster)
     check_volume(cluster, "data", VOLUME_BYTES)
@@ -50,7 +51,8 @@ def test_only_copy_keeps_the_blocks_of_a_page_whose_fault_has_ended(start_cluste
 
 
 def test_page_restores_only_the_blocks_that_are_still_lost_after_a_restart(start_cluster):
-    cluster, offsets = lose_first_page(start_cluster)
+    cluster, target_ids = start_with_stored_maps(start_cluster, targets=2)
+    offsets = lose_first_page(cluster, target_ids)
     with open_volume(cluster, "data") as handle:
         handle.pwrite(make_block("new", 1), BLOCK_SIZE)
     cluster.run("cluster", "stop")
@@ -60,6 +62,17 @@ def test_page_restores_only_the_blocks_that_are_still_lost_after_a_restart(start
     wait_for_first_block(cluster)
     with open_volume(cluster, "data") as handle:
         assert [read_block(handle, 1), read_block(handle, 2)] == [make_block("new", 1), make_block("data", 2)]
+
+
+@known_issue("lost blocks return only after the writers from before the loss have detached")
+def test_page_restores_its_blocks_beside_an_attached_writer(start_cluster):
+    cluster, target_ids = start_with_stored_maps(start_cluster, targets=2)
+    with open_volume(cluster, "data") as handle:
+        handle.pwrite(make_block("data", LAST_BLOCK), LAST_BLOCK * BLOCK_SIZE)
+        for path, offset_bytes in lose_first_page(cluster, target_ids).items():
+            flip_bit(path, offset_bytes)
+        with expect_defect():
+            wait_until(lambda: read_block(handle, 0) is not None, "the restored block", 3)
 
 
 def test_salvage_keeps_a_block_whose_fault_has_ended(start_cluster):
