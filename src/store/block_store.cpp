@@ -46,6 +46,16 @@ BlockRun make_suspect_run(const BlockRun& run) {
           .applied_epoch = run.applied_epoch};
 }
 
+// Joins the adjacent blocks of one write, so that their settle takes one log entry.
+BlockRun take_equal_version_prefix(RunSpan& runs) {
+  BlockRun run{.first_block = runs.front().first_block, .version = runs.front().version};
+  for (; !runs.empty() && runs.front().first_block == run.get_end_block() &&
+         runs.front().version == run.version;
+       runs = runs.subspan(1))
+    run.block_count += runs.front().block_count;
+  return run;
+}
+
 class LogStructuredStore final : public BlockStore {
  public:
   LogStructuredStore(Environment& environment, Drive& drive, const Superblock& superblock,
@@ -191,7 +201,8 @@ class LogStructuredStore final : public BlockStore {
   void settle(SegmentId segment_id, RunSpan runs) override {
     Segment* segment = state_.map.find_segment(segment_id);
     if (segment == nullptr || !state_.drive.get_failure().is_ok()) return;
-    for (const BlockRun& run : runs) {
+    while (!runs.empty()) {
+      const BlockRun run = take_equal_version_prefix(runs);
       if (!state_.map.apply_settle(*segment, run)) continue;
       const LogEntry entry = LogEntry::from_run(EntryKind::kSettle, segment_id,
                                                 {.first_block = run.first_block,

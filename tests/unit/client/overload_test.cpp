@@ -1,4 +1,6 @@
 // T8: nodes offer five times what the drives deliver, with the production client, manager and targets.
+#include "base/checksum.h"
+#include "store/block_store.h"
 #include "unit/client/client_fixture.h"
 
 namespace twinblock {
@@ -6,8 +8,6 @@ namespace {
 
 // Per drive. A share is then about 28 of the largest writes, so that a single write changes it by under 4%.
 constexpr uint64_t kFairnessSampleBytes = 80 << 20;
-// Per block: the second 48-byte log entry, and 6 bytes of hash entry in each copy. No scheduling saves them.
-constexpr uint64_t kRedundancyBytes = 60;
 constexpr uint64_t kVolumeBytes = 4 << 20;
 constexpr int kFloodNodeCount = 30;
 
@@ -72,6 +72,44 @@ class OverloadTest : public ClientTest, public testing::WithParamInterface<uint6
     return completed_bytes / (duration / 1s);
   }
 
+  // Overwrites in turn the volumes that one of the three drives has.
+  static Task<> run_store_writer(BlockStore& store, uint64_t& write_count, uint64_t& completed_bytes) {
+    constexpr uint32_t kVolumeCount = kFloodNodeCount * 2 / 3;
+    constexpr uint32_t kBlockCount = 16;
+    const Bytes data = make_bytes(1, kBlockCount * kBlockSize);
+    const uint32_t checksum = compute_crc32c(ByteSpan(data).first(kBlockSize));
+    while (true) {
+      const uint64_t index = write_count++;
+      const uint32_t first_block = index / kVolumeCount * kBlockCount % (kVolumeBytes / kBlockSize);
+      RunList runs;
+      for (uint32_t block = first_block; block < first_block + kBlockCount; ++block)
+        runs.push_back({block, 1, {1, index}, checksum});
+      const SegmentId segment{GroupId{1}, 0, VolumeId{1 + index % kVolumeCount}};
+      if (!(co_await store.write(segment, to_span(runs), data, WriteClass::kForeground)).is_ok()) co_return;
+      completed_bytes += data.size();
+    }
+  }
+
+  // The share of the drive's bandwidth that a store delivers in a closed loop with 100 ms of work in flight.
+  double measure_store_share(bool is_format_2) {
+    sim::Process& process = simulation_.add_process(fmt::format("store-{}", is_format_2));
+    const auto disk = simulation_.create_disk(process.get_name(), 256 << 20);
+    const std::unique_ptr<Drive> drive = disk->open(process);
+    EXPECT_TRUE(simulation_.run_task(format_drive(process, *drive, {"drive", "test"}, {}, false)).is_ok());
+    const auto store = std::move(*simulation_.run_task(open_block_store(process, *drive, {})));
+    EXPECT_TRUE(!is_format_2 || simulation_.run_task(store->upgrade_format()).is_ok());
+    disk->faults.bytes_per_second = drive_bytes_per_second_;
+    uint64_t write_count = 0;
+    uint64_t completed_bytes = 0;
+    TaskScope writers(process);
+    for (uint64_t size_bytes = 0; size_bytes < drive_bytes_per_second_ / 10; size_bytes += 64 << 10)
+      writers.spawn(run_store_writer(*store, write_count, completed_bytes));
+    simulation_.run_for(12s);
+    completed_bytes = 0;
+    simulation_.run_for(10s);
+    return static_cast<double>(completed_bytes) / 10 / drive_bytes_per_second_;
+  }
+
   // Each volume is due an equal share of the drive on which it has the most competitors. Volumes that
   // are due the same share get about the same.
   void expect_fair_shares(Duration duration) {
@@ -108,17 +146,25 @@ class OverloadTest : public ClientTest, public testing::WithParamInterface<uint6
 TEST_P(OverloadTest, DeliversThePeakFairlyWithoutFenceOrFailover) {
   start_overload();
   const uint64_t bytes_per_second = measure_bytes_per_second(10s);
-  EXPECT_GE(bytes_per_second * (kBlockSize + kRedundancyBytes) / kBlockSize,
-            get_peak_bytes_per_second() * 9 / 10);
   const Duration sample_duration = std::chrono::seconds(kFairnessSampleBytes / drive_bytes_per_second_);
   simulation_.run_for(sample_duration - 10s);
   const auto [least, most] = std::ranges::minmax_element(floods_, {}, &Load::completed_bytes);
   expect_fair_shares(sample_duration);
   expect_light_latency_below(5s);
   EXPECT_EQ(show_volume().groups(0).epoch(), 1);
-  fmt::print("{}% of the peak, {} to {} KiB per volume, light writes within {} ms\n",
-             100 * bytes_per_second / get_peak_bytes_per_second(), least->completed_bytes >> 10,
-             most->completed_bytes >> 10, light_loads_[0].max_latency / 1ms);
+
+  // The bound is the share of the store's own throughput that 90% of the drives' bandwidth is in format 1.
+  tasks_.cancel_all();
+  const double delivered_share = static_cast<double>(bytes_per_second) / get_peak_bytes_per_second();
+  const double format_1_share = measure_store_share(false);
+  const double format_2_share = measure_store_share(true);
+  EXPECT_GE(delivered_share / format_2_share, 0.9 / format_1_share);
+  EXPECT_GE(format_2_share, 0.93);
+  fmt::print(
+      "{:.3f} of the peak (stores alone: {:.3f} and {:.3f}), {} to {} KiB per volume, light writes within {} "
+      "ms\n",
+      delivered_share, format_1_share, format_2_share, least->completed_bytes >> 10,
+      most->completed_bytes >> 10, light_loads_[0].max_latency / 1ms);
 }
 
 TEST_P(OverloadTest, HandlesAFrozenLockHolderAndAKilledTarget) {

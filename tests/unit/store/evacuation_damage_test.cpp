@@ -1,4 +1,6 @@
 // Evacuation of zones with damaged blocks that no read has found.
+#include <gtest/gtest-spi.h>
+
 #include "unit/store/store_harness.h"
 
 namespace twinblock {
@@ -102,6 +104,21 @@ TEST_F(ExhaustedZonesTest, UnreadableBlocksLeaveSpaceForOverwritesOnAFullDrive) 
   }
   for (uint32_t block = 0; block + 64 <= block_count; block += 64)
     ASSERT_TRUE(try_write({block, 64, 15}).is_ok()) << block;
+}
+
+TEST(KnownIssueOfEvacuation, MassCorruptionLeavesSpaceForOverwritesOnAFullDrive) {
+  constexpr uint32_t kBlockCount = 3480;
+  StoreHarness harness(16 << 20);
+  for (uint32_t block = 0; block < kBlockCount; block += 4) harness.write({block, 4, 10});
+  harness.simulation.run_for(5s);
+  for (uint32_t block = 0; block < kBlockCount; block += 3) {
+    harness.read(block);
+    harness.disk->flip_bit(harness.disk->statistics.last_read_offset_bytes);
+  }
+  bool is_written = true;
+  for (uint32_t block = 1; block < kBlockCount && is_written; block += 3)
+    is_written = harness.try_write({block, 1, 11}).is_ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_written), "is_written");
 }
 
 TEST_F(EvacuationDamageTest, UnreadableBlocksLeaveSpaceForOverwrites) {
