@@ -10,8 +10,9 @@ regression. nbdkit also sends `NBD_CMD_DISC` when it has lost its client.
 **Fix.** The exit of a server and its read of a reply confirm nothing. A planned restart no longer restores an earlier release's trust in a proxy.
 
 A read on the session of a write had also been taken to show that the reader has that write's reply. With `shared=true`, nbdkit has one session for all clients.
-Such a read now counts as one by another client, unless nbdkit ends the session with `NBD_CMD_DISC`, so use with no fault is unchanged.
-Another tester showed that a planned restart lost that distinction; the session now saves it.
+Such a read now counts as one by another client, unless nbdkit ends the session with `NBD_CMD_DISC`.
+Another tester showed two regressions of the first version. A planned restart lost that distinction, which the session now saves. And `nbdkit --run` often exits without
+`NBD_CMD_DISC`, so the rule now applies only with `shared=` on the command line.
 
 **Test.** `test_kill_of_an_nbd_server_confirms_nothing` and its neighbours in `tests/cluster/test_resend_evidence.py`, and `test_resends_through_nbdkit.py`.
 

@@ -10,9 +10,12 @@
 from its timeout, in full as far as one of its own groups did not answer. Any other request keeps 5 s: a full deduction would fail the IO of every healthy
 export, because the drain for one unavailable volume takes a whole timeout.
 
+A tester, also a model, showed that large writes behind a full socket still took two timeouts. The NBD requests that follow a partly held large one within 1 s now get its wait.
+
 **Test.** `tests/cluster/test_held_requests.py`, and `tests/guest/test_device_stalls.py` for ublk. The simulator's G5 now counts the last 4.75 s of each drain.
 
-**Cost.** One probe of each group every 250 ms of a longer drain. Three optional fields of the state that passes to the next process.
+**Cost.** One probe of each group every 250 ms of a longer drain. Three optional fields of the state that passes to the next process. A new request in that second can fail early
+if its group was unavailable.
 
-**Not fixed.** A request can take 5 s more than the drain if its own group fails only at the end of a long one. A request that waits in its client, behind a full socket,
+**Not fixed.** A request can take 5 s more than the drain if its own group fails only at the end of a long one. Any other request that waits in its client
 has no known arrival time. The next process's wait for a manager does not count either. The simulator omits those times.

@@ -80,7 +80,7 @@ void Connection::reserve_payload(size_t size_bytes, size_t received_bytes) {
 ExportRequest Connection::bind_request(uint64_t tag) {
   ExportRequest request(get_session(), tag);
   if (aborted_input_bytes_ > 0) request.abort_writes();
-  if (!is_draining_) request.set_held_time(held_input_.get_wait_time());
+  if (!is_draining_) request.set_held_time(held_input_.get_wait_time(environment_.get_time()));
   return request;
 }
 
@@ -106,7 +106,7 @@ size_t Connection::on_receive(ByteSpan bytes) {
     const size_t consumed_bytes = handle_message(bytes.subspan(offset));
     if (consumed_bytes == 0) break;
     offset += consumed_bytes;
-    if (!is_draining_) held_input_.consume_bytes(consumed_bytes);
+    if (!is_draining_) held_input_.consume_bytes(consumed_bytes, environment_.get_time());
     aborted_input_bytes_ -= std::min(aborted_input_bytes_, consumed_bytes);
     if (backlog_.is_expiring() && offset == bytes.size() && !is_closed() && stream_->get_unread_bytes() == 0)
       backlog_.record_empty_input(consumed_bytes);

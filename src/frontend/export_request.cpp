@@ -595,7 +595,9 @@ void ExportRequest::record_read(const ByteRange& range, const Operation& operati
     if (entry->session != nullptr && entry->reply_number != WriteTable::kNever) {
       // Whoever receives this read's data has received the earlier replies of its session. But nbdkit can
       // serve several clients through one.
-      if (entry->session == &session_ && session_.peer_kind_ != PeerKind::kNbdkit) continue;
+      if (entry->session == &session_ &&
+          !(session_.peer_process_ && session_.peer_process_->shares_connection()))
+        continue;
       entry->is_observed_only_by_session = entry->session == &session_;
       if (std::exchange(polled_session, entry->session) != entry->session) entry->session->poll_delivery();
     }

@@ -20,12 +20,21 @@ class HeldInput {
     if (end_bytes > (parts_.empty() ? consumed_bytes_ : parts_.back().end_bytes))
       parts_.push_back({end_bytes});
   }
-  void consume_bytes(size_t size_bytes) {
+  // Call it for each message.
+  void consume_bytes(size_t size_bytes, TimePoint now) {
     consumed_bytes_ += size_bytes;
+    // The client was blocked in the send of this message, so its next requests have waited with it.
+    if (!parts_.empty() && parts_.back().end_bytes < consumed_bytes_ && size_bytes >= kLargeMessageBytes) {
+      blocked_wait_time_ = parts_.front().wait_time;
+      blocked_input_deadline_ = now + kMaxBlockedInputDelay;
+    }
     while (!parts_.empty() && parts_.front().end_bytes <= consumed_bytes_) parts_.pop_front();
   }
   // Of the next byte.
-  Duration get_wait_time() const { return parts_.empty() ? Duration() : parts_.front().wait_time; }
+  Duration get_wait_time(TimePoint now) const {
+    if (!parts_.empty()) return parts_.front().wait_time;
+    return now < blocked_input_deadline_ ? blocked_wait_time_ : Duration();
+  }
 
   void save_state(pb::ConnectionState& state) const {
     for (const Part& part : parts_) {
@@ -40,6 +49,9 @@ class HeldInput {
   }
 
  private:
+  static constexpr size_t kLargeMessageBytes = 32 << 10;
+  static constexpr Duration kMaxBlockedInputDelay = 1s;
+
   struct Part {
     uint64_t end_bytes = 0;
     Duration wait_time{};
@@ -47,6 +59,8 @@ class HeldInput {
 
   uint64_t consumed_bytes_ = 0;
   std::deque<Part> parts_;
+  Duration blocked_wait_time_{};
+  TimePoint blocked_input_deadline_ = TimePoint::min();
 };
 
 }  // namespace twinblock

@@ -141,6 +141,11 @@ std::optional<PeerKind> PeerProcess::inspect_channels() {
   return is_server ? PeerKind::kProxy : PeerKind::kNbdClient;
 }
 
+void PeerProcess::read_nbdkit_parameters() {
+  const ProcessImage image = read_image(process_id_);
+  shares_connection_ = has_option(image, "shared=") && !has_option(image, "shared=false");
+}
+
 bool PeerProcess::update_kind() {
   if (program_ == Program::kNone || program_ == Program::kQemuNbd || !is_final_reader(kind_) ||
       count_descriptors(process_id_) == descriptor_count_)

@@ -61,6 +61,9 @@ class PeerProcess {
   PeerKind get_kind() const { return kind_; }
   // A direct client whose library completes a request as it reads the reply. fio and nbdcopy use it too.
   bool is_libnbd_client() const { return kind_ == PeerKind::kDirectClient && program_ != Program::kOther; }
+  // For nbdkit: whether its clients share one connection. The read can wait for the process.
+  void read_nbdkit_parameters();
+  bool shares_connection() const { return shares_connection_; }
   // A client can become a server at any time, and then counts as one for good. Returns false if the process
   // is exiting or cannot be inspected any more.
   bool update_kind();
@@ -75,6 +78,7 @@ class PeerProcess {
   int process_id_;
   ProcessImage image_;
   uint64_t tcp_inode_ = 0;
+  bool shares_connection_ = false;
   Program program_ = Program::kNone;
   std::optional<size_t> descriptor_count_;  // At the last inspection.
   std::set<uint64_t> socket_inodes_;

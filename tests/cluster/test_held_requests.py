@@ -8,7 +8,7 @@ from types import SimpleNamespace
 from frontend_support import HOST_NQN, Daemon
 from harness.machine import wait_until
 from nvme_queue_support import connect_queues
-from pipelined_nbd_support import BLOCK_SIZE, FLUSH, NEW_BLOCK, READ, PipelinedNbdClient
+from pipelined_nbd_support import BLOCK_SIZE, FLUSH, MIB, NEW_BLOCK, READ, PipelinedNbdClient
 from test_partial_resume import create_volumes_on_disjoint_targets
 
 # Below the 15 s of a request whose group fails only after the restart, with room for a busy machine.
@@ -28,6 +28,12 @@ def measure_call(function, *arguments):
     return function(*arguments), time.monotonic() - start_time
 
 
+def overfill_socket(client):
+    for _ in range(2):
+        client.send_write(bytes(MIB))
+    return [client.receive_reply()[0] for _ in range(2)]
+
+
 def test_request_during_a_planned_restart_ends_within_its_timeout(start_cluster, monkeypatch):
     monkeypatch.setattr("queues.HOST_NQN", HOST_NQN)
     cluster = start_cluster(targets=5, groups_per_volume=1)
@@ -41,17 +47,21 @@ def test_request_during_a_planned_restart_ends_within_its_timeout(start_cluster,
         PipelinedNbdClient(daemon.socket_path, name)
         for name in (unavailable_name, unavailable_name, available_name)
     )
+    blocked_client = PipelinedNbdClient(daemon.socket_path, unavailable_name)
     cluster.pause(*target_ids)
     with ThreadPoolExecutor() as executor:
         restart = start_drain(executor, daemon, stalled_client)
         nbd_write = executor.submit(measure_call, held_client.write_bytes, NEW_BLOCK)
+        large_writes = executor.submit(measure_call, overfill_socket, blocked_client)
         nvme_read = executor.submit(measure_call, queue.read, 0, BLOCK_SIZE)
         assert available_client.write_bytes(NEW_BLOCK) == 0
         error_number, nbd_seconds = nbd_write.result()
         (nvme_status, _), nvme_seconds = nvme_read.result()
+        large_error_numbers, large_seconds = large_writes.result()
         cluster.resume(*target_ids)
         restart.result()
     admin_queue.close()
     assert error_number == errno.EIO and nvme_status != "ok"
     assert 9 < nbd_seconds < MAX_STALL_SECONDS
     assert 9 < nvme_seconds < MAX_STALL_SECONDS
+    assert large_error_numbers == [errno.EIO] * 2 and large_seconds < MAX_STALL_SECONDS

@@ -51,18 +51,20 @@ def test_resend_replaces_no_write_of_another_client_of_a_killed_server(cluster):
     assert client.read_bytes() == NEW_BLOCK
 
 
-def test_read_of_its_own_write_fails_no_later_client_after_a_disconnect(cluster):
+@pytest.mark.parametrize("is_shared", [False, True])
+def test_read_of_its_own_write_fails_no_later_client(cluster, is_shared):
     daemon = Daemon(cluster)
     daemon.attach(cluster.create_volume("volume"))
-    server = start_nbd_server(cluster, daemon, "nbdkit")
+    server = start_nbd_server(cluster, daemon, "nbdkit", ["export=volume"] + ["shared=true"] * is_shared)
     client = PipelinedNbdClient(server.socket_path)
     assert client.write_bytes(OLD_BLOCK) == 0
     assert client.read_bytes() == OLD_BLOCK
     assert client.write_bytes(NEW_BLOCK) == 0
     daemon.restart("planned")
     client.close()
-    wait_until(lambda: not has_connection(server), "the disconnect of nbdkit")
-    assert PipelinedNbdClient(server.socket_path).write_bytes(OLD_BLOCK) == 0
+    # Without shared=true, nbdkit can exit before it has sent NBD_CMD_DISC.
+    (server.terminate if is_shared else server.kill)()
+    assert PipelinedNbdClient(daemon.socket_path).write_bytes(OLD_BLOCK) == 0
 
 
 def test_earlier_client_of_the_empty_name_keeps_no_record_of_a_named_client(cluster):

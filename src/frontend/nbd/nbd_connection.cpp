@@ -92,9 +92,16 @@ void NbdConnection::bind_export(std::shared_ptr<Export> exported) {
   ExportSession& session = open_session(export_, WriteRecord::Protocol::kNbd, kMaxRequestCount);
   const std::optional<int> process_id = get_peer_process_id();
   if (!process_id) return;
-  if (const std::optional<PeerKind> kind = find_kind_by_name(*process_id))
-    return session.set_peer_process(PeerProcess(*process_id, *kind));
-  identify_peer([id = *process_id] { return PeerProcess(id); });
+  const std::optional<PeerKind> kind = find_kind_by_name(*process_id);
+  if (!kind) return identify_peer([id = *process_id] { return PeerProcess(id); });
+  PeerProcess process(*process_id, *kind);
+  if (kind == PeerKind::kNbdkit) {
+    identify_peer([process]() mutable {
+      process.read_nbdkit_parameters();
+      return process;
+    });
+  }
+  session.set_peer_process(process);
 }
 
 bool NbdConnection::save_state(pb::ConnectionState& state) const {
