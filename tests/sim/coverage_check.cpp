@@ -30,7 +30,7 @@ RunOptions get_search_options(const std::string& mark) {
       {"suspect_blocks_lost",
        {.allowed_faults = {"map_page_rot", "map_rot_and_rollback", "power_loss", "target_crash"},
         .destroys_data = true}},
-      {"torn_block_accepted", {.allowed_faults = {"last_commit_rot"}, .destroys_data = true}},
+      {"torn_block_accepted", {.allowed_faults = {"torn_commit"}}},
   };
   const auto entry = kOptions.find(mark);
   return entry == kOptions.end() ? RunOptions() : entry->second;
