@@ -5,5 +5,6 @@
   those blocks failed reads until an operator accepted them.
 - **Cause:** The merge took the former replica's pending write. It did not fit, and a member without a witness lists such a version as torn.
 - **Fix:** A merge skips a former replica's write that does not fit. Unless every member was restored, it was never acknowledged.
-- **Test:** `FullDriveMergeTest.PendingWriteOfAFormerReplicaThatDoesNotFitTearsNoBlock`.
+- **Missed at first:** Discards that did not fit kept the merge from ending, as a second tester showed. They are skipped too.
+- **Tests:** `FullDriveMergeTest.Pending*`.
 - **Cost:** A former replica does not protect a group whose members are all both restored and full.

@@ -258,7 +258,11 @@ Task<Status> ReplicaCopy::compare_lists(ReplicaContext& context, int source_inde
   ListDifference difference =
       find_differences(window, to_span(local.runs), to_span(source->runs), context.group, source_index);
 
-  TWINBLOCK_CO_RETURN_IF_ERROR(co_await context.store_dataless_runs(range.segment, difference.dataless_runs));
+  const Status dataless_status =
+      co_await context.store_dataless_runs(range.segment, difference.dataless_runs);
+  // R11: a pending discard need not take effect.
+  if (dataless_status.get_code() != ErrorCode::kNoSpace || !context.group.replicas(source_index).is_former())
+    TWINBLOCK_CO_RETURN_IF_ERROR(dataless_status);
   for (RunList& runs : difference.transfers) {
     Status status =
         co_await context.copy_data(source_index, range.segment, to_span(runs), difference.damaged_runs);

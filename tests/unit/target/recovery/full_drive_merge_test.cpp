@@ -38,6 +38,19 @@ TEST_F(FullDriveMergeTest, PendingWriteOfAFormerReplicaThatDoesNotFitTearsNoBloc
   EXPECT_EQ(read_block(0, kLastMissingBlock), "unwritten");
 }
 
+TEST_F(FullDriveMergeTest, PendingDiscardsOfAFormerReplicaThatDoNotFitDoNotStopTheMerge) {
+  crash_target(0);
+  uint32_t block = kFirstMissingBlock;
+  for (int count = 0; count < 4096; ++count) write({1}, make_write(block += 2, take_version(), 0), false);
+  start_target(0);
+  activate_epoch({{0}, {2, 3}});
+  record.mutable_fence_history()->set_first_unfenced_epoch(1);
+  merge_replicas({{.target_index = 0, .is_unproven = true},
+                  {.target_index = 2, .join_epoch = 3, .is_unproven = true},
+                  {.target_index = 1, .join_epoch = 4, .has_unknown_tail = true, .is_former = true}});
+  EXPECT_EQ(read_block(0, block), "unwritten");
+}
+
 TEST_F(FullDriveMergeTest, UnacknowledgedTornWriteIsRolledBackWithoutSpace) {
   write_to_mirror(true);
   activate_epoch({{0}, {1}, {2}});
