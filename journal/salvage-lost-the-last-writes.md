@@ -10,6 +10,9 @@
 - **After a fence:** An acknowledged write and one that only the crashed replica received leave the same drive there, so the mirror must
   tell them apart beforehand. Each replica remembers its last 128 settled writes, and stores them when a mirror leaves. The survivor of two
   mirrors adds its unsettled ones. It reports them before a fence completes, and after its own restart. The salvage keeps those versions.
+- **A bug that the fix caused:** A replica added its unsettled writes at the install of its lone epoch. If the mirror served instead, a
+  salvage could apply a fenced write. A tester suspected that, and `HalfWriteIsNotMirroredByAnEpochThatWasNeverActive` shows the false
+  report; it was not shown on real processes. Those writes now count from the activation.
 - **Rejected:** A fence that waits for a replacement never ends on two targets. A report in every failover would add 5 KiB for each group
   to that commit.
 - **Not covered:** After a fence, the older writes are still lost if over 128 were unsettled in one group. So are all after a metadata

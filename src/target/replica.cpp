@@ -164,8 +164,6 @@ Task<> Replica::complete_install(pb::GroupRecord record) {
     *shard_.reporter->get_pending_result().add_unmirrored_writes() = writes;
   }
   mirrored_writes_.record_epoch_change(active_record_, record, writes.ranges());
-  // R11: a restart of all replicas counts as a fence.
-  if (!has_served_in_sync_) report_mirrored_writes(std::nullopt);
   if (record.phase() == pb::GROUP_PHASE_SALVAGING) co_await report_hidden_writes(epoch);
   set_group_epoch(*shard_.reporter->get_pending_result().add_installs(), epoch);
 }
@@ -225,6 +223,9 @@ Task<> Replica::complete_activation(pb::GroupRecord record) {
 
 Task<bool> Replica::prepare_service(ReplicaContext& context) {
   const pb::GroupPhase phase = context.group.phase();
+  mirrored_writes_.record_activation(context.get_epoch());
+  // R11: a restart of all replicas counts as a fence.
+  if (!has_served_in_sync_) report_mirrored_writes(std::nullopt);
   has_served_in_sync_ = phase == pb::GROUP_PHASE_SERVING && is_own_replica_in_sync(context);
   for (const VolumeId volume_id : shard_.volumes.get_volume_ids(group_id_)) {
     drive_.store_descriptor(shard_.volumes.find_volume(volume_id)->descriptor);

@@ -80,9 +80,16 @@ void MirroredWrites::record_epoch_change(const pb::GroupRecord& active, const pb
     const auto& [range, version] = settled_writes_[index % kMaxMirroredWriteCount];
     ranges.Add(make_versioned_range(range, version));
   }
-  // A salvage uses an entry only if its source has that version, which both of two mirrors then had.
-  if (has_all_copies(active) && active.replicas_size() == 2) ranges.MergeFrom(unsettled_ranges);
   add_mirrored_writes(ranges_, ranges);
+  // A third replica could still disprove an unsettled write (R8).
+  if (!has_all_copies(active) || active.replicas_size() != 2) return;
+  unsettled_writes_.set_epoch(next.epoch());
+  *unsettled_writes_.mutable_ranges() = unsettled_ranges;
+}
+
+void MirroredWrites::record_activation(Epoch epoch) {
+  const pb::UnmirroredWrites writes = std::exchange(unsettled_writes_, {});
+  if (Epoch{writes.epoch()} == epoch) add_mirrored_writes(ranges_, writes.ranges());
 }
 
 }  // namespace twinblock

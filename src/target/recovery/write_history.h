@@ -38,11 +38,14 @@ class MirroredWrites {
   // Call at the install of `next`. `unsettled_ranges` is empty unless this replica will serve alone.
   void record_epoch_change(const pb::GroupRecord& active, const pb::GroupRecord& next,
                            const VersionedRangeList& unsettled_ranges);
+  // Until then, the mirror may serve alone instead, and a fence there drops the unsettled writes.
+  void record_activation(Epoch epoch);
 
  private:
   std::vector<std::pair<BlockRange, Version>> settled_writes_;  // A ring buffer.
   size_t settled_write_count_ = 0;
   VersionedRangeList ranges_;
+  pb::UnmirroredWrites unsettled_writes_;  // At the last install.
 };
 
 }  // namespace twinblock

@@ -87,5 +87,19 @@ TEST_F(RecoveryTest, SalvageAfterAFenceKeepsOnlyTheWritesThatTheMirrorHad) {
   EXPECT_THAT(read_blocks(0, {0, 1, 2, 3}), ElementsAre("s", "s", "u", "lost"));
 }
 
+TEST_F(RecoveryTest, HalfWriteIsNotMirroredByAnEpochThatWasNeverActive) {
+  record.set_copy_count(2);
+  activate_epoch({{0}, {1}});
+  write({0}, make_write(0, take_version(), 'h'), false);
+  plan_epoch({{0}});
+  send_install(0);
+  ASSERT_TRUE(simulation.run_until([this] { return is_install_confirmed(0); }));
+  activate_epoch({{1}});
+  crash_target(1);
+  for (int count = 0; count < 2; ++count)
+    activate_epoch({{.target_index = 0, .complete_through_epoch = 3}}, pb::GROUP_PHASE_SALVAGING);
+  EXPECT_EQ(targets[0]->results.mirrored_writes_size(), 0);
+}
+
 }  // namespace
 }  // namespace twinblock::test
