@@ -10,6 +10,11 @@
 - **Not covered:** A former replica that returns after the merge has begun, and a write that a fence or detach has followed. They remain
   part of the case in which every copy is restored and no witness survives. The injector cannot know in advance whether the former
   replica will be present, so it still withdraws the case. It does check the new merges for revived writes.
+- **A failed attempt:** The manager stored the former replicas that had missed their deletion, and a merge without a proof waited while one
+  was absent and no fence had followed. The expected failure's group then waited instead of serving. But a group with no restored drive
+  has the same state: after the loss of a target, a power loss of its members needs `confirm-drives`. The simulator rejected that wait as
+  unexplained in 1 of 3,000 seeds. The wait also protects only the writes that were in flight when that replica left, and only until a fence.
+  It was removed, so this is the same [choice](indistinguishable-restores.md) as for restored members in general.
 - **Tests:** `test_write_that_only_a_former_replica_has_kept_is_not_replaced_by_old_data` and
   `UnfencedWriteTest.MergeTakesItFromAFormerReplicaOnlyBeforeAFence`.
 - **Cost:** Such a merge also scans the metadata of each former replica. One optional field.

@@ -2,6 +2,7 @@
 
 from drive_support import find_offset
 from frontend_support import connect_nbd
+from harness.known_issue import expect_defect, known_issue
 from harness.machine import wait_until
 from maintenance_support import list_replicas, start_with_one_group, wait_for_target_state
 from metadata_support import attempt_read
@@ -21,7 +22,7 @@ def drop_copied_blocks(cluster):
     )
 
 
-def read_after_interrupted_handover(start_cluster, open_node, has_new_leader):
+def read_after_interrupted_handover(start_cluster, open_node, has_new_leader, is_fenced=False):
     cluster, target_ids = start_with_one_group(start_cluster, targets=3, no_encrypt=True)
     server = cluster.serve("data", source_host=NODE_HOST)
     handle = connect_nbd(server.get_uri())
@@ -38,6 +39,10 @@ def read_after_interrupted_handover(start_cluster, open_node, has_new_leader):
     server.kill()
     wait_until(lambda: list_replicas(cluster, "syncing"), "the successor", 30)
     (mirror,) = list_replicas(cluster, "in_sync")
+    if is_fenced:
+        (attachment,) = cluster.show_volume("data")["attachments"]
+        cluster.spawn("fence", [cluster.binary_path, "volume", "fence", "data", "--node", attachment["node"]])
+        wait_until(lambda: not cluster.show_volume("data")["attachments"], "the start of the fence")
     cluster.kill(mirror["target"])
     if has_new_leader:
         cluster.kill("manager-1")
@@ -61,3 +66,10 @@ def test_group_serves_from_the_evicted_replica_and_its_successor(start_cluster, 
 
 def test_group_serves_from_the_evicted_replica_after_a_leader_change(start_cluster, open_node):
     assert read_after_interrupted_handover(start_cluster, open_node, True) == ACKNOWLEDGED_BLOCK
+
+
+@known_issue("after a fence, no automatic salvage starts without a complete handover", is_strict=False)
+def test_group_serves_from_the_evicted_replica_after_a_fence(start_cluster, open_node):
+    block = read_after_interrupted_handover(start_cluster, open_node, False, is_fenced=True)
+    with expect_defect():
+        assert block == ACKNOWLEDGED_BLOCK

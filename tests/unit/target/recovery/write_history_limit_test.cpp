@@ -69,5 +69,16 @@ TEST_F(KnownIssueOfRecovery, BlockUnderAFencedWriteRepairsItsSourceAfterACheckpo
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(state, "o"), "damaged");
 }
 
+// Target 0 has returned to an image from before the write. Without a watermark, a power loss leaves the same
+// state.
+TEST_F(KnownIssueOfRecovery, RestoredMirrorDoesNotUndoACorruptLastCommitInFormat1) {
+  write({0, 1}, make_write(0, take_version(), 'o'));
+  write({1}, make_write(0, take_version(), 'n'), false);
+  tear_last_commit(1, 'n');
+  merge_replicas({{.target_index = 0, .is_unproven = true}, {.target_index = 1, .is_unproven = true}});
+  const std::string state = read_block(0, 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(state, "o"), "state");
+}
+
 }  // namespace
 }  // namespace twinblock::test
