@@ -1,6 +1,7 @@
 #include "platform/uring/file_drive.h"
 
 #include <fcntl.h>
+#include <fmt/format.h>
 #include <linux/fiemap.h>
 #include <linux/fs.h>
 #include <linux/magic.h>
