@@ -30,5 +30,7 @@ also refuse a resent partial write, which they used to supersede. On a full file
 ## Cost and limits
 
 A lost page holds up to 1 MiB until its blocks are overwritten, and is read about every 30 s. Its blocks return only after the volume's writers have
-attached again. The marks of an operator's salvage, and of a merge without a witness, stay final. A target of an earlier release can acknowledge a write
+attached again. The marks of an operator's salvage, and of a merge without a witness, stay final. If the mirrors' pages have different ranges, each block needs the
+page whose mark has won, as a tester showed (`test_one_mirror_restores_the_blocks_of_pages_with_different_ranges`). No fix was tried: two pages could give one version different content.
+A target of an earlier release can acknowledge a write
 that a mark supersedes; if no newer one is a member then, the block can return without that write. The simulator has no fault that lasts this long.

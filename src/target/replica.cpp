@@ -10,6 +10,7 @@
 #include "target/recovery/damaged_blocks.h"
 #include "target/recovery/handover.h"
 #include "target/recovery/lost_page_restorer.h"
+#include "target/recovery/page_sources.h"
 #include "target/recovery/salvage.h"
 #include "target/target_drive.h"
 
@@ -250,7 +251,7 @@ Task<> Replica::prepare_damaged_replica(ReplicaContext& context) {
   const bool is_only_copy = list_other_in_sync_replicas(context).empty();
   if (is_only_copy || !is_serving_phase) {
     co_await find_metadata_damage();
-    drive_.check_result(co_await context.store.restore_lost_pages(group_id_));
+    if (has_current_pages(context)) drive_.check_result(co_await context.store.restore_lost_pages(group_id_));
   }
   // Another in_sync replica may have what the damage destroyed, so only a merge may declare it lost.
   if (is_serving_phase ? !is_only_copy && damage_state_ != DamageState::kMerged
@@ -269,7 +270,7 @@ Task<> Replica::prepare_damaged_replica(ReplicaContext& context) {
       transition_to(DamageState::kUnhandled);
     if (damage_state_ == DamageState::kUnhandled) co_return;
   }
-  if (!drive_.check_result(co_await mark_suspect_blocks_lost(context, is_only_copy || was_merge_proven_)))
+  if (!drive_.check_result(co_await mark_suspect_blocks_lost(context)))
     transition_to(DamageState::kUnhandled);
   if (damage_state_ != DamageState::kUnhandled) transition_to(DamageState::kIntact);
 }
@@ -483,7 +484,6 @@ Task<> Replica::run_handover(pb::Handover handover) {
 
 Task<> Replica::run_merge() {
   ReplicaContext& context = service_->context;
-  was_merge_proven_ = !context.get_own_replica().is_unproven();
   for (int source_index = 0; source_index < context.group.replicas_size(); ++source_index) {
     if (source_index == context.replica_index || !is_rule_enabled(ProtocolRule::kE4Merge)) continue;
     mark_coverage("replicas_merged");

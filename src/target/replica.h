@@ -178,7 +178,6 @@ class Replica : public AutoUnlinkHook {
   bool has_served_in_sync_ = false;  // In the last epoch that this incarnation began to activate.
 
   DamageState damage_state_ = DamageState::kIntact;
-  bool was_merge_proven_ = false;  // E6: this replica had a proof in its last merge.
   UnreadableBlockList unreadable_blocks_;
   RetainedBlocks retained_blocks_;
   RevealedBlocks revealed_blocks_{unreadable_blocks_};

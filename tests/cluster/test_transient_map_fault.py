@@ -3,12 +3,21 @@
 import pytest
 
 from drive_support import find_offset, flip_bit, get_map_page_offset, read_block
+from frontend_support import connect_nbd
 from harness.known_issue import expect_defect, known_issue
 from harness.machine import wait_until
 from maintenance_support import wait_for_problem
+from metadata_support import restore_drive_image, save_drive_image
 from operations_support import get_problems
-from recovery_support import BLOCK_SIZE, check_volume, make_block, open_volume
-from test_map_repair import LAST_BLOCK, VOLUME_BYTES, damage_map_page, find_damage, start_with_stored_maps
+from recovery_support import BLOCK_SIZE, MIB, check_volume, fill_volume, make_block, open_volume
+from test_map_repair import (
+    LAST_BLOCK,
+    VOLUME_BYTES,
+    damage_map_page,
+    find_damage,
+    start_with_stored_maps,
+    write_until_checkpoint,
+)
 
 
 def test_salvage_keeps_the_blocks_of_a_page_whose_fault_has_ended(start_cluster):
@@ -73,6 +82,63 @@ def test_page_restores_its_blocks_beside_an_attached_writer(start_cluster):
             flip_bit(path, offset_bytes)
         with expect_defect():
             wait_until(lambda: read_block(handle, 0) is not None, "the restored block", 3)
+
+
+def list_page_offsets(cluster, target_ids, page_count):
+    paths = map(cluster.get_drive_path, target_ids)
+    return [(path, get_map_page_offset(path, index) + 24) for path in paths for index in range(page_count)]
+
+
+def flip_bits(offsets):
+    for path, offset_bytes in offsets:
+        flip_bit(path, offset_bytes)
+
+
+def test_pages_of_a_drive_from_an_image_restore_no_block(start_cluster):
+    cluster, (restored_id, mirror_id) = start_with_stored_maps(start_cluster, targets=2)
+    handle = connect_nbd((server := cluster.serve("data")).get_uri())
+    cluster.kill("manager-1")
+    save_drive_image(cluster, restored_id)
+    blocks = range(0, MIB // BLOCK_SIZE, 50)
+    for block in blocks:
+        handle.pwrite(make_block("new", block), block * BLOCK_SIZE)
+    for _ in range(2):
+        write_until_checkpoint(handle, cluster.get_drive_path(mirror_id))
+    server.kill()
+    cluster.kill(restored_id, mirror_id)
+    restore_drive_image(cluster, restored_id)
+    cluster.erase_commit_counters()
+    flip_bits(offsets := list_page_offsets(cluster, (restored_id, mirror_id), 4))
+    cluster.start()
+    wait_for_problem(cluster, wait_cause="unproven_replica")
+    cluster.run("cluster", "confirm-drives")
+    wait_for_problem(cluster, cause="lost_blocks")
+    assert cluster.serve("data", preempt=True).terminate() == 0
+    cluster.run("cluster", "stop")
+    flip_bits(offsets)
+    # Each activation reads the kept pages.
+    cluster.start()
+    cluster.wait_until_healthy()
+    with open_volume(cluster, "data") as handle:
+        assert [read_block(handle, block) for block in blocks] == [None] * len(blocks)
+
+
+@known_issue("a page restores no block whose mark identifies the differently split page of a mirror")
+def test_one_mirror_restores_the_blocks_of_pages_with_different_ranges(start_cluster):
+    cluster = start_cluster(targets=2, groups_per_volume=1)
+    fill_volume(cluster, cluster.create_volume("data", "16M"), 15 * MIB, MIB)
+    cluster.run("cluster", "stop")
+    cluster.start(targets=3)
+    fill_volume(cluster, "data", MIB)
+    cluster.run("target", "drain", "target-1")
+    cluster.run("cluster", "stop")
+    transient_offsets = list_page_offsets(cluster, ["target-2"], 24)
+    flip_bits(transient_offsets + list_page_offsets(cluster, ["target-3"], 24))
+    cluster.start()
+    wait_for_problem(cluster, cause="lost_blocks")
+    flip_bits(transient_offsets)
+    with expect_defect():
+        wait_until(lambda: "lost_blocks" not in get_problems(cluster), "the restored blocks", 4)
 
 
 def test_salvage_keeps_a_block_whose_fault_has_ended(start_cluster):

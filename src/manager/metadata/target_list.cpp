@@ -28,10 +28,6 @@ pb::RequiredProof get_required_proof(const Group& group) {
 
 }  // namespace
 
-uint32_t compute_drive_checksum(const std::string& drive_uuid) {
-  return compute_crc32c(to_bytes(drive_uuid));
-}
-
 pb::TargetList make_target_list(const ClusterState& state) {
   pb::TargetList list;
   for (const auto& [name, target] : state.targets) {

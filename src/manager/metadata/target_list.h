@@ -6,12 +6,12 @@
 #include <string>
 
 #include "manager/state/cluster_state.h"
+#include "protocol/drive_checksum.h"
 
 namespace twinblock::manager {
 
 constexpr int kMaxUnprovenGroupCount = 1024;
 
-uint32_t compute_drive_checksum(const std::string& drive_uuid);
 pb::TargetList make_target_list(const ClusterState& state);
 
 }  // namespace twinblock::manager

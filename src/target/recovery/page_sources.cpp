@@ -1,5 +1,9 @@
 #include "target/recovery/page_sources.h"
 
+#include <algorithm>
+
+#include "protocol/drive_checksum.h"
+
 namespace twinblock {
 namespace {
 
@@ -32,6 +36,14 @@ Task<Result<std::vector<PageSource>>> find_page_sources(ReplicaContext& context,
     }
   }
   co_return sources;
+}
+
+bool has_current_pages(const ReplicaContext& context) {
+  const uint32_t drive_checksum = compute_drive_checksum(context.get_own_replica().drive_uuid());
+  return std::ranges::none_of(context.group.recent_merge_sources(), [&](const pb::MergeSource& source) {
+    return source.drive_checksum() == drive_checksum && source.merge_epoch() < context.group.epoch() &&
+           !source.has_current_pages();
+  });
 }
 
 }  // namespace twinblock

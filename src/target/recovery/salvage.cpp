@@ -257,7 +257,7 @@ SalvagePlan plan_window(const ReplicaContext& context, const BlockRange& window,
       (current.has_data() ? plan.fetched_runs[*index] : plan.dataless_runs).push_back(current);
     } else if (!context.group.is_automatic_salvage() || !is_already_lost(runs, context.replica_index)) {
       // Above all earlier versions, which a replica outside this epoch or a resent write can bring back.
-      const bool is_restorable = restores_only_suspect_blocks && !context.get_own_replica().is_unproven();
+      const bool is_restorable = restores_only_suspect_blocks && has_current_pages(context);
       Version version = make_mark_version(context, runs[context.replica_index], is_restorable);
       for (const BlockRun& run : runs)
         version = run.has_flag(kRunSuspect) ? version : std::max(version, run.version);
@@ -416,7 +416,7 @@ Task<pb::UnmirroredWrites> list_unmirrored_writes(BlockStore& store, GroupId gro
   co_return writes;
 }
 
-Task<Status> mark_suspect_blocks_lost(ReplicaContext& context, bool are_pages_current) {
+Task<Status> mark_suspect_blocks_lost(ReplicaContext& context) {
   for (BlockRange range : context.agent.volumes.list_segments(context.get_group_id())) {
     while (range.block_count > 0) {
       RunBuffer metadata;
@@ -429,7 +429,7 @@ Task<Status> mark_suspect_blocks_lost(ReplicaContext& context, bool are_pages_cu
                       to_integer(range.segment.volume_id), range.segment.index, run.first_block,
                       run.get_end_block());
         context.agent.counters.unreadable_block_count += run.block_count;
-        lost_runs.push_back(make_lost_run(run, make_mark_version(context, run, are_pages_current)));
+        lost_runs.push_back(make_lost_run(run, make_mark_version(context, run, has_current_pages(context))));
       }
       TWINBLOCK_CO_RETURN_IF_ERROR(co_await store_lost_runs(context, range.segment, to_span(lost_runs)));
       remove_prefix(range, metadata.covered_block_count);

@@ -19,7 +19,6 @@ Task<pb::UnmirroredWrites> list_unmirrored_writes(BlockStore& store, GroupId gro
 
 // For an in_sync replica whose metadata was damaged and that no other replica could complete. Its suspect
 // blocks become lost, at a version above every token of an earlier epoch, so no stale retry replaces them.
-// With `are_pages_current`, a page that becomes readable restores its blocks (R10).
-Task<Status> mark_suspect_blocks_lost(ReplicaContext& context, bool are_pages_current);
+Task<Status> mark_suspect_blocks_lost(ReplicaContext& context);
 
 }  // namespace twinblock
