@@ -16,8 +16,8 @@ struct PageSource {
 Task<Result<std::vector<PageSource>>> find_page_sources(ReplicaContext& context, SegmentId segment,
                                                         RunSpan runs);
 
-// False if the replica has merged with a damaged map and without a witness. That merge could not bring the blocks
-// of a lost page up to date, so the page must not return.
+// False if the replica has merged with a damaged map and without a witness. That merge could not bring the
+// blocks of a lost page up to date, so the page must not return.
 bool has_current_pages(const ReplicaContext& context);
 
 }  // namespace twinblock
