@@ -14,8 +14,19 @@ state, so no rule can treat them differently.
 | The metadata and all targets that it lists are restored to one moment. Newer targets are absent, and no node runs. | The site loses power before those targets are added. | `test_restored_metadata_with_all_its_targets_returns_no_old_data` |
 | Exact clones of all members have the addresses and hardware ids of their originals, which are partitioned off with their nodes. | The originals reboot. | `KnownIssueOfClones` |
 
-Recording more beforehand cannot close a row. A record on these drives or in the metadata is restored with them. A record elsewhere would
-have to be durable before each acknowledgement, which makes it one more copy, and the row then includes that copy.
+The proof has one premise: the harmless history must serve without an operator, even if no node runs. A rule that serves there also serves in
+the faulty history, so neither an error nor a wait can close a row.
+
+Recording more beforehand cannot close one either. Each place for a record is of one of three kinds:
+
+| Place | Why it fails |
+|---|---|
+| The restored or cloned machines | The record is restored or cloned with them. |
+| A node, or a target that the restored metadata does not list | The faulty history has it switched off. A wait for it contradicts the premise, because in the harmless history it may be off or may not exist. |
+| A further server that every start requires | It narrows the row to restores that include that server. For the first two rows it would have to store each write's commit before the acknowledgement. |
+
+Nothing is proved about the time after new evidence arrives. If the newer targets of the third row return, the manager stops leading, and
+[their data is kept](newer-targets-return-to-a-restored-site.md).
 
 ## What is a choice
 
@@ -61,4 +72,6 @@ connect, and a merge waits up to 2 s for their answers.
 Here the system waits, and the harmless history pays. Three targets stop cleanly, and two return after a reboot. In the faulty history the
 site ran again, the third target took part in acknowledged writes, and then the metadata and the other two were restored to the clean stop. The seals
 match in both. Unlike above, the metadata lists a target that could settle the question, so the leader waits for it or for `confirm-drives`.
+To serve would return old data in the faulty history, and any record of the clean stop on the two targets or in the metadata is part of the
+restored images. The premise above does not apply, because not all replicas have returned.
 `test_cleanly_stopped_site_serves_after_a_reboot_without_one_target` shows the wait.

@@ -20,9 +20,19 @@ request after about 5 s, although it may still apply it. Its quota alarm stays r
 
 **Cost.** If etcd hangs in its drives, the leader steps down after 95 s instead of 5 s.
 
-**Wrong guess.** A passing run at 1.5 s seemed to show that this was all. With etcd's election timeout at 500 ms, five of six further runs
-lost the term, and with 5 s none did. So that timeout has to exceed the sync time, as the deployment guide says.
+**Failed attempt.** With 1.5 s per sync and the recommended election timeout of 500 ms, the term was often lost. The leader now also stays
+while a majority of the members runs without a leader, and a standby does not count silence during which its own writes fail. That keeps
+the term for 95 s, but 5 of 12 runs still committed no failover within 120 s. `test_target_fails_over_with_etcd_syncs_above_its_election_timeout`
+is the expected failure. With a timeout of 5 s every run passed, but etcd then needs over 5 s to replace a dead leader.
 
-**Still open.** A failover needs two commits (E1), so with seconds per sync it cannot end within the IO timeout. It took 18 s at 1.5 s.
-`test_leader_stays_and_fails_a_target_over_with_10_s_per_etcd_sync` is expected to fail. An etcd whose current keys exceed its quota commits
-nothing.
+**Still open.** A failover needs two commits (E1). It took 18 s at 1.5 s per sync, and an etcd whose current keys exceed its quota commits
+nothing. `test_leader_stays_and_fails_a_target_over_with_10_s_per_etcd_sync` and `test_target_fails_over_while_current_keys_exceed_the_quota`
+are expected to fail. The second also shows that the failover follows by itself once keys are deleted.
+
+No failover can precede its commit. A leader whose request is unanswered has the same state if etcd is slow, and if etcd has elected another
+manager that it cannot reach. In the second history, that manager issues the same epoch number with other replicas. Numbers that were reserved
+beforehand would not tell the next leader which replicas have served. So the group waits, and its IO fails at the timeout, without wrong data.
+Only a second consensus among the targets could avoid that wait.
+
+etcd does not count nested transactions towards its quota before it applies them. A commit can therefore exceed the quota by up to 1 MiB,
+and the next heartbeat raises the alarm.
