@@ -29,11 +29,14 @@ gone backwards.
 A hash table access for each log entry and each reply. A rollback of the volume's own commits is still refused, whoever
 made them, and so is one to before the target's last start.
 
-## Not fixed
+## Two further cases
 
-An attachment still refuses its intact volume in two cases, which `KnownIssueOfRollbackGuard` shows. No fix was tried in code.
+| Case | Fix | Test |
+|---|---|---|
+| A restored mirror merged with one that had a corrupt, unsettled block of another volume. The record named the first damaged commit, and not its volumes. | Targets report the volumes, and the record lists up to 16. With a watermark, the merge also keeps that write. | `EarlierDamageTest`, `AcceptsAMergeWhoseDamageIsInAnotherVolume` |
+| The attachment had missed more merges than the record lists. | It needs only the first, because the manager checks each later one against an install record. While a node is out of contact, the record retains the sources of the merges near its last contact. | `AcceptsIntactMirrorsAfterMoreMergesThanTheRecordLists`, `EachAbsentAttachmentIsJudgedByTheFirstMergeThatItHasMissed` |
 
-- A restored mirror merges with one that has a corrupt, unsettled block of another volume. The group record names the first damaged commit
-  and not its volumes, which the targets would have to report.
-- It is out of contact for more merges than the group record lists. Its own newest block is no substitute for that list, because a write with a
-  lower version can be in a later commit.
+The attachment's own newest block is no substitute for that list, because a write with a lower version can be in a later commit.
+
+The record retains up to 64 sources of about 45 bytes, which covers about seven absences that begin at different times. A manager of an earlier
+release drops them. The attachment then refuses, as before.

@@ -7,6 +7,7 @@
 #include "manager/groups/disconnected_mirrors.h"
 #include "manager/groups/fence_history.h"
 #include "manager/groups/map_repair.h"
+#include "manager/groups/merge_sources.h"
 #include "manager/groups/replica_trust.h"
 #include "manager/groups/salvage_sources.h"
 #include "manager/groups/unreadable_blocks.h"
@@ -38,6 +39,7 @@ class EpochPlanner {
     record_.set_copy_count(group.get_active().copy_count());
     record_.set_last_salvage_epoch(group.get_active().last_salvage_epoch());
     *record_.mutable_recent_merge_sources() = group.get_active().recent_merge_sources();
+    *record_.mutable_retained_merge_sources() = group.get_active().retained_merge_sources();
     record_.set_last_unlisted_merge_epoch(group.get_active().last_unlisted_merge_epoch());
     record_.set_accepts_torn_blocks(group.stored->accepts_torn_blocks);
     if (record_.accepts_torn_blocks()) record_.set_last_salvage_epoch(record_.epoch());
@@ -81,6 +83,7 @@ class EpochPlanner {
       return std::nullopt;
     mark_intact_merges(group_, record_);
     mark_damaged_sources(group_, record_);
+    retain_merge_sources(group_, record_, state_.get_time());
     protect_suspect_blocks(group_, record_);
     return std::move(record_);
   }
@@ -296,22 +299,19 @@ class EpochPlanner {
     const auto previous =
         std::ranges::find(sources.rbegin(), sources.rend(), incarnation, &pb::MergeSource::incarnation);
     const bool is_first_attempt = group_.get_active().phase() == pb::GROUP_PHASE_SERVING;
-    uint64_t damaged_sequence = 0;
+    pb::MergeSource source;
     if (previous != sources.rend() && (!is_first_attempt || previous->damaged_commit_sequence() == 0)) {
-      damaged_sequence = previous->damaged_commit_sequence();
+      source = *previous;
       sources.erase(std::prev(previous.base()));
     }
-    if (sources.size() >= kMaxRecentMergeSourceCount) {
-      record_.set_last_unlisted_merge_epoch(sources.begin()->merge_epoch());
-      sources.erase(sources.begin());
-    }
-    pb::MergeSource& source = *sources.Add();
+    if (sources.size() >= kMaxRecentMergeSourceCount) remove_oldest_merge_source(record_);
     source.set_incarnation(incarnation);
     source.set_drive_checksum(compute_drive_checksum(assignment.drive->get_uuid()));
-    source.set_damaged_commit_sequence(damaged_sequence);
+    source.clear_absent_attachment_mask();
     source.set_merge_epoch(record_.epoch());
     source.set_has_current_pages(is_witnessed(*assignment.drive, incarnation));
     source.set_retained_commit_sequence(get_retained_sequence(assignment.drive->history, incarnation));
+    sources.Add(std::move(source));
   }
 
   static void remove_rejoining_assignments(std::vector<const ReplicaAssignment*>& assignments) {

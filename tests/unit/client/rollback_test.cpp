@@ -1,6 +1,4 @@
 // C5: an attachment refuses replicas that have gone backwards, also when the manager cannot know.
-#include <gtest/gtest-spi.h>
-
 #include "manager/metadata.pb.h"
 #include "unit/client/client_fixture.h"
 
@@ -293,9 +291,7 @@ TEST_F(RollbackTest, AcceptsAMergeWhoseDamageIsInAnotherVolume) {
   EXPECT_EQ(get_read_result(client), ErrorCode::kOk);
 }
 
-using KnownIssueOfRollbackGuard = RollbackTest;
-
-TEST_F(KnownIssueOfRollbackGuard, AcceptsIntactMirrorsAfterMoreMergesThanTheRecordLists) {
+TEST_F(RollbackTest, AcceptsIntactMirrorsAfterMoreMergesThanTheRecordLists) {
   Client& client = attach(kExclusive);
   ASSERT_EQ(write_bytes(client, 0, make_bytes(1)), ErrorCode::kOk);
   client.process.pause();
@@ -306,15 +302,41 @@ TEST_F(KnownIssueOfRollbackGuard, AcceptsIntactMirrorsAfterMoreMergesThanTheReco
   fabric_.reset_connections(client.process, manager_process_);
   client.process.resume();
   ASSERT_TRUE(read_bytes(attach(kReadOnly), 0) == make_bytes(1));
-  const ErrorCode read_code = get_read_result(client);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_code, ErrorCode::kOk), "read_code");
+  EXPECT_EQ(get_read_result(client), ErrorCode::kOk);
+}
+
+TEST_F(RollbackTest, EachAbsentAttachmentIsJudgedByTheFirstMergeThatItHasMissed) {
+  Client& early_reader = attach(kReadOnly);
+  Client& writer = attach(kExclusive);
+  stop_manager_and_take_images();
+  ASSERT_EQ(write_bytes(writer, 0, make_bytes(1)), ErrorCode::kOk);
+  ASSERT_TRUE(read_bytes(early_reader, 0) == make_bytes(1));
+  early_reader.process.pause();
+  restore_and_confirm_mirrors();
+  wait_until_healthy();
+  ASSERT_EQ(wait_for(start_io(writer.volume->detach())), ErrorCode::kOk);
+  Client& successor = attach(kExclusive);
+  for (int restart_count = 0; restart_count < 60; ++restart_count) {
+    if (restart_count == 25) {
+      ASSERT_EQ(write_bytes(successor, 0, make_bytes(2)), ErrorCode::kOk);
+      successor.process.pause();
+    }
+    restart_mirrors({});
+    wait_until_healthy();
+  }
+  for (Client* client : {&early_reader, &successor}) {
+    fabric_.reset_connections(client->process, manager_process_);
+    client->process.resume();
+  }
+  EXPECT_EQ(get_read_result(early_reader), ErrorCode::kDataLoss);
+  EXPECT_TRUE(read_bytes(successor, 0) == make_bytes(2));
 }
 
 // The record lists the running incarnation of mirror 1 as a damaged source of another merge.
 class EarlierDamageTest : public RollbackTest {
  protected:
   // `epoch_offset` is the epoch of that merge, relative to the one that the client has accepted.
-  ErrorCode read_after_restoring_mirror(int epoch_offset) {
+  ErrorCode read_after_restoring_mirror(int epoch_offset, std::optional<uint64_t> damaged_volume_id = {}) {
     restart_mirrors({});
     simulation_.run_for(5s);
     wait_until_healthy();
@@ -330,6 +352,7 @@ class EarlierDamageTest : public RollbackTest {
     source.set_retained_commit_sequence(UINT64_MAX);
     source.set_merge_epoch(group.active().epoch() + epoch_offset);
     source.set_damaged_commit_sequence(1);
+    if (damaged_volume_id) source.add_damaged_volume_ids(*damaged_volume_id);
     encoded_group = group.SerializeAsString();
     EXPECT_EQ(write_bytes(client, 0, make_bytes(1)), ErrorCode::kOk);
     restart_mirrors({0});
@@ -339,6 +362,15 @@ class EarlierDamageTest : public RollbackTest {
 
 TEST_F(EarlierDamageTest, IgnoresAMergeBeforeTheAcceptedEpoch) {
   EXPECT_EQ(read_after_restoring_mirror(-1), ErrorCode::kOk);
+}
+
+TEST_F(EarlierDamageTest, IgnoresTheDamageOfAnotherVolume) {
+  EXPECT_EQ(read_after_restoring_mirror(1, UINT64_MAX), ErrorCode::kOk);
+}
+
+TEST_F(EarlierDamageTest, RefusesAfterDamageOfItsVolume) {
+  EXPECT_EQ(read_after_restoring_mirror(1, show_volume("data").volume().volume().volume_id()),
+            ErrorCode::kDataLoss);
 }
 
 TEST_F(EarlierDamageTest, RefusesAfterAMergeThatTheClientHasMissed) {
