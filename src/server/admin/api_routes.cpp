@@ -109,10 +109,10 @@ std::string convert_query_to_json(const std::string& query, const google::protob
   return format_json(object);
 }
 
-// Like the parser of protobuf, this accepts both kinds of quotes.
-int measure_json_depth(std::string_view json) {
-  int depth = 0;
-  int max_depth = 0;
+// Like the parser of protobuf, this accepts both kinds of quotes. That parser drops a null in an array, which
+// would turn a list of allowed nodes into one that allows all.
+Status check_json_structure(std::string_view json) {
+  std::string open_brackets;
   std::optional<char> open_quote;
   for (size_t index = 0; index < json.size(); ++index) {
     const char character = json[index];
@@ -122,12 +122,17 @@ int measure_json_depth(std::string_view json) {
     } else if (character == '"' || character == '\'') {
       open_quote = character;
     } else if (character == '[' || character == '{') {
-      max_depth = std::max(max_depth, ++depth);
+      open_brackets += character;
+      if (std::ssize(open_brackets) > kMaxJsonDepth)
+        return make_error(ErrorCode::kInvalidArgument,
+                          "invalid request body: it is nested more than {} levels deep", kMaxJsonDepth);
     } else if (character == ']' || character == '}') {
-      --depth;
+      if (!open_brackets.empty()) open_brackets.pop_back();
+    } else if (open_brackets.ends_with('[') && json.substr(index).starts_with("null")) {
+      return {ErrorCode::kInvalidArgument, "invalid request body: an array contains null"};
     }
   }
-  return max_depth;
+  return {};
 }
 
 Result<pb::AdminRequest> build_request(const ApiRoute& route, std::string_view name,
@@ -149,9 +154,7 @@ Result<pb::AdminRequest> build_request(const ApiRoute& route, std::string_view n
   const std::string json = route.method == "GET"
                                ? convert_query_to_json(http_request.query, *arguments.GetDescriptor())
                                : http_request.body;
-  if (measure_json_depth(json) > kMaxJsonDepth)
-    return make_error(ErrorCode::kInvalidArgument,
-                      "invalid request body: it is nested more than {} levels deep", kMaxJsonDepth);
+  TWINBLOCK_RETURN_IF_ERROR(check_json_structure(json));
   if (!json.empty()) {
     const auto status = google::protobuf::util::JsonStringToMessage(json, &arguments);
     if (!status.ok())
