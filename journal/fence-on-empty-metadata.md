@@ -20,4 +20,4 @@ withdrawn, because it failed a valid one during a deployment.
 
 **Not fixed.** Through the HTTP API or a configuration file, that list is missing. Every reachable process then has the state of a new
 cluster, in which the commands are valid, and all earlier records are lost or unreachable.
-`test_stop_fails_without_the_list_of_issued_credentials` is expected to fail.
+`test_stop_fails_without_the_list_of_issued_credentials` and `test_revocation_fails_beside_blank_targets` are expected to fail.

@@ -51,6 +51,14 @@ def test_stop_fails_without_the_list_of_issued_credentials(start_cluster):
         assert result.returncode == 1
 
 
+@known_issue("lost metadata beside blank targets confirms a revocation that the other targets never get")
+def test_revocation_fails_beside_blank_targets(start_cluster):
+    cluster, _ = restart_with_blank_targets(start_cluster)
+    result = cluster.run("credential", "revoke", 12345, check=False)
+    with expect_defect():
+        assert result.returncode == 1
+
+
 def test_refused_detach_completes_after_the_recovery(start_cluster):
     cluster, target_ids = start_with_one_group(start_cluster, targets=2)
     daemon = Daemon(cluster)
@@ -62,6 +70,7 @@ def test_refused_detach_completes_after_the_recovery(start_cluster):
     assert_refused(daemon.run("detach", "data", check=False), "has not been issued")
     cluster.resume(*target_ids)
     wait_until(lambda: len(cluster.get_status()["targets"]) == 2, "the targets")
+    assert_refused(cluster.run("cluster", "status", check=False), "no manager leads")
     cluster.run("cluster", "recover-metadata")
     wait_until(lambda: not cluster.show_volume("data")["attachments"], "the detach", timeout_seconds=30)
 

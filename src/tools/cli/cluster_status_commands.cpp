@@ -223,6 +223,7 @@ Status show_status(AdminSession& session, const GlobalOptions& global, bool list
     print_targets(status, lists_drives);
     print_problems(status);
   }
+  if (fetched.is_ok() && status.leader().empty()) return {ErrorCode::kUnavailable, "no manager leads"};
   return fetched.get_status();
 }
 

@@ -82,7 +82,10 @@ class Cluster:
         self.run("cluster", "up", self.directory, only=only, **options)
 
     def get_status(self):
-        return self.run_json("cluster", "status")
+        """Fails unless a manager leads, or waits for a metadata recovery."""
+        result = self.run("cluster", "status", "--json", check=False)
+        assert result.returncode == 0 or "metadata_unusable" in result.stdout, result
+        return json.loads(result.stdout)
 
     def wait_until_healthy(self, timeout_seconds=120):
         self.run("cluster", "wait", timeout=timeout_seconds * (1 if IS_FAST_MACHINE else 4))
