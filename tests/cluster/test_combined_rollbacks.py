@@ -20,13 +20,16 @@ from maintenance_support import start_with_one_group, wait_for_problem
 from metadata_support import (
     attempt_read,
     kill_simultaneously,
+    read_block,
     restore_drive_image,
     restore_manager,
     save_drive_image,
     start_processes,
     wait_for_running_targets,
+    wait_for_status_text,
     write_block,
 )
+from operations_support import assert_refused
 from recovery_support import BLOCK_SIZE, MIB, make_block
 
 OLD_BLOCK, NEW_BLOCK = make_block("data", 0), make_block("new", 0)
@@ -169,8 +172,8 @@ def test_truthful_confirmation_after_a_zeroed_commit_returns_no_old_data(start_c
     assert attempt_read(open_node("reader")) == NEW_BLOCK
 
 
-@known_issue("the metadata and all targets that it lists are restored while newer targets are absent")
-def test_restored_metadata_with_all_its_targets_returns_no_old_data(start_cluster, open_node):
+def restore_site_without_its_newer_targets(start_cluster):
+    """Returns the cluster and the restored targets."""
     cluster, old_ids = start_with_one_group(start_cluster, targets=2)
     cluster.kill("manager-1")
     shutil.copytree(cluster.directory / "manager-1", cluster.work_directory / "backup")
@@ -186,6 +189,27 @@ def test_restored_metadata_with_all_its_targets_returns_no_old_data(start_cluste
     for target_id in old_ids:
         restore_drive_image(cluster, target_id)
     start_processes(cluster, "manager-1", *old_ids)
+    return cluster, old_ids
+
+
+def test_recovery_does_not_replace_the_data_of_the_newer_targets(start_cluster):
+    cluster, old_ids = restore_site_without_its_newer_targets(start_cluster)
+    cluster.wait_until_healthy()
+
+    cluster.start()
+    wait_for_status_text(cluster, "recover-metadata")
+    wait_for_running_targets(cluster, 4)
+    assert_refused(cluster.run("cluster", "recover-metadata", check=False), "take out or format")
+    cluster.kill(*old_ids)
+    wait_for_running_targets(cluster, 2)
+    cluster.run("cluster", "recover-metadata", allow_missing_targets=True)
+    cluster.run("cluster", "confirm-metadata", accept_unproven_groups=True)
+    assert read_block(cluster) == make_block("new", 0)
+
+
+@known_issue("the metadata and all targets that it lists are restored while newer targets are absent")
+def test_restored_metadata_with_all_its_targets_returns_no_old_data(start_cluster, open_node):
+    restore_site_without_its_newer_targets(start_cluster)
     result = attempt_read(open_node("reader"))
     with expect_defect():
         assert result != OLD_BLOCK

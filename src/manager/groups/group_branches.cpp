@@ -6,6 +6,7 @@ namespace twinblock::manager {
 namespace {
 
 constexpr int kMaxBranchCount = 8;
+constexpr int kMaxGapCount = 4;
 
 bool is_requested_salvage(const pb::GroupRecord& record) {
   return record.phase() == pb::GROUP_PHASE_SALVAGING && !record.is_automatic_salvage();
@@ -19,11 +20,36 @@ bool starts_branch(const ClusterState& state, const Group& group, const pb::Grou
   return group.stored->is_branch_due || (is_requested_salvage(next) && !continues_salvage);
 }
 
+void add_skipped_epochs(const pb::GroupRecord& active, pb::GroupRecord& next) {
+  auto& gaps = *next.mutable_skipped_epochs() = active.skipped_epochs();
+  // A drive that a recovery has missed can have a harmless epoch within its margin.
+  const uint32_t skipped_count = next.epoch() - active.epoch() - 1;
+  if (active.epoch() == 0 || skipped_count < kMinEpochGap || skipped_count >= kMinEpochMargin) return;
+  if (gaps.size() >= kMaxGapCount) gaps.erase(gaps.begin());
+  pb::EpochInterval& gap = *gaps.Add();
+  gap.set_first_epoch(active.epoch() + 1);
+  gap.set_last_epoch(next.epoch() - 1);
+}
+
 }  // namespace
+
+bool has_used_skipped_epoch(const pb::GroupRecord& record, const pb::GroupRecord& other) {
+  const auto& other_gaps = other.skipped_epochs();
+  return std::ranges::any_of(record.skipped_epochs(), [&](const pb::EpochInterval& gap) {
+    if (other.epoch() <= gap.last_epoch()) return other.epoch() >= gap.first_epoch();
+    // A manager of an earlier release drops both lists.
+    const bool may_have_dropped_gap =
+        other.first_listed_branch_epoch() == 0 || other.first_listed_branch_epoch() > gap.first_epoch() ||
+        (other_gaps.size() == kMaxGapCount && other_gaps[0].first_epoch() > gap.last_epoch());
+    return !may_have_dropped_gap &&
+           std::ranges::count(other_gaps, gap.last_epoch(), &pb::EpochInterval::last_epoch) == 0;
+  });
+}
 
 void add_branches(ClusterState& state, const Group& group, pb::GroupRecord& next) {
   const pb::GroupRecord& active = group.get_active();
   auto& branches = *next.mutable_branches() = active.branches();
+  add_skipped_epochs(active, next);
   // A manager of an earlier release drops the list.
   next.set_first_listed_branch_epoch(
       active.first_listed_branch_epoch() == 0 ? active.epoch() + 1 : active.first_listed_branch_epoch());

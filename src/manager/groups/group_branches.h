@@ -6,7 +6,15 @@
 
 namespace twinblock::manager {
 
-// Gives `next` the branches of the active record, and a new one if it is due.
+// M2. A leader that may have been restored with its targets skips at least this many epochs.
+constexpr uint32_t kMinEpochGap = 64;
+// A metadata recovery skips at least this many.
+constexpr uint32_t kMinEpochMargin = 1024;
+
+// Whether `other` has continued in epochs that `record` has skipped.
+bool has_used_skipped_epoch(const pb::GroupRecord& record, const pb::GroupRecord& other);
+
+// Gives `next` the branches and skipped epochs of the active record, and the new ones that are due.
 void add_branches(ClusterState& state, const Group& group, pb::GroupRecord& next);
 
 // Whether `other` has continued beyond the parent of a branch of `record`, and not on that branch.

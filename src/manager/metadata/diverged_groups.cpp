@@ -18,7 +18,7 @@ struct ReportedRecord {
 
 // The records of earlier releases list no branches, but have the epoch of their last salvage.
 bool excludes_record(const pb::GroupRecord& record, const pb::GroupRecord& other) {
-  return has_diverging_branch(record, other) ||
+  return has_diverging_branch(record, other) || has_used_skipped_epoch(record, other) ||
          (record.phase() != pb::GROUP_PHASE_SALVAGING && other.epoch() > record.last_salvage_epoch() &&
           other.last_salvage_epoch() < record.last_salvage_epoch() && other.epoch() > record.epoch());
 }
@@ -38,6 +38,13 @@ Status check_group(const std::vector<ReportedRecord>& reports) {
     for (const ReportedRecord& other : reports) {
       if (!excludes_record(*report.record, *other.record)) continue;
       const auto missed_drives = list_excluded_drives(*report.record, reports);
+      if (has_used_skipped_epoch(*report.record, *other.record)) {
+        return make_error(
+            ErrorCode::kBusy,
+            "group {} was restored with the metadata, and has served without drives that had later writes; "
+            "take out or format ({}), or to keep their data instead, the group's other drives",
+            report.record->group_id(), fmt::join(missed_drives, ", "));
+      }
       if (excludes_record(*other.record, *report.record)) {
         return make_error(ErrorCode::kBusy,
                           "group {} has served on two sets of drives after forced recoveries, and either may "

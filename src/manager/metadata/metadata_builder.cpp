@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "manager/groups/group_branches.h"
 #include "manager/groups/source_histories.h"
 #include "manager/metadata/metadata_codec.h"
 #include "manager/metadata/target_list.h"
@@ -17,7 +18,6 @@ namespace twinblock::manager {
 namespace {
 
 constexpr uint64_t kMinCounterMargin = uint64_t{1} << (kGenerationShift - 1);
-constexpr uint32_t kMinEpochMargin = 1024;
 // Random, so that two recoveries from the same drives are unlikely to issue the same epoch.
 constexpr uint32_t kMaxExtraEpochMargin = 16384;
 constexpr uint32_t kGroupIdsPerGeneration = 1 << 20;

@@ -7,6 +7,7 @@
 #include <limits>
 
 #include "base/simulation_hooks.h"
+#include "manager/groups/group_branches.h"
 #include "manager/metadata/target_list.h"
 
 namespace twinblock::manager {
@@ -16,7 +17,6 @@ using VoterNames = google::protobuf::RepeatedPtrField<std::string>;
 
 // Fewer voters tolerate no failure, so no failure reduces their number further.
 constexpr size_t kMinVoterCount = 3;
-constexpr uint32_t kMinEpochGap = 64;
 constexpr uint32_t kMaxExtraEpochGap = 256;
 
 // What a target's registration says about the metadata, in increasing order of weight.
@@ -292,6 +292,10 @@ void RevisionQuorum::request_votes() {
     if (shard == nullptr || std::exchange(shard->vote.requested_revision, revision) == revision) continue;
     if (std::exchange(listed_drive_set_version_, state_.drive_set_version) != state_.drive_set_version)
       target_list_ = make_target_list(state_);
+    // M5. A recovery trusts a replica only if its own shard has the revision of the last vote.
+    for (const auto& [index, other] : target.shards) {
+      if (!other->is_silent) outbox_.get_update(*other);
+    }
     pb::VoteRequest& request = *outbox_.get_update(*shard).mutable_vote_request();
     if (std::exchange(shard->vote.drive_set_version, state_.drive_set_version) != state_.drive_set_version)
       *request.mutable_target_list() = target_list_;
