@@ -5,7 +5,8 @@ returned, the groups failed over, and writes succeeded.
 
 **Cause.** The stop was a flag of each connected session.
 
-**Fix.** The metadata stores the incarnation of each drive at the stop. A shard that registers with it is sealed.
+**Fix.** The metadata stores the incarnation of each drive at the stop. A shard that registers with it is sealed. That misses a target
+that has restarted behind the partition, so the stop also fails while most targets are unsealed.
 
 **Test.** `PreparedStopTest.ClusterStopSealsTheTargetsThatReturnFromAPartition`.
 

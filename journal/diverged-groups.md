@@ -19,7 +19,8 @@ refused and names the drives. Volume ids continue at a random offset.
 
 At first a leader that saw such a record stopped leading, so one group stopped the cluster. It now treats that shard as absent, which is the
 state that the operator has accepted. If the drive has a branch that the metadata lacks, it may have later writes, and the group's volumes
-cannot be attached until an operator decides.
+cannot be attached until an operator decides. A tester found that such a shard could hide the only copies of a volume that the metadata lacks.
+That still ends the leadership, and commands that must reach every target fail while a shard is diverged.
 
 Each listed drive owns a part of a generation's group ids, and a recovery starts in the part of a drive that has reported. Two recoveries
 with the same target list and no common drive therefore issue distinct ids, for at least 262,144 groups divided by the number of drives.

@@ -7,8 +7,9 @@ or was recovered. The writer was connected, but a second node read the old block
 forgot the commits that it had seen.
 
 **Fix.** The manager also asks each allowed node that has registered an attachment of the volume. A node keeps the last commit sequences
-of a group that it no longer uses.
+of a group that it no longer uses. A second tester found that a fenced node's claim of a later epoch ended with the leader, so the metadata
+now stores it.
 
-**Test.** `test_restored_mirrors_wait_if_the_metadata_lacks_the_attachment_of_the_witness`.
+**Tests.** `tests/cluster/test_node_witnesses.py`.
 
 **Cost.** About 200 bytes in a node for each group that it has used. A node whose fence an earlier leader has reported is not asked.

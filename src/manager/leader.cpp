@@ -32,6 +32,7 @@ constexpr size_t kMaxOutstandingRequestsPerPeer = 1 << 16;
 // Time for a target to connect and prove the metadata stale.
 constexpr Duration kStalenessDetectionTime = 3s;
 constexpr Duration kRegistrationBatchTime = 2s;
+constexpr Duration kContactTimeout = 10s;
 constexpr Duration kSlowCommitTime = 2s;
 // A node may start before the targets. Below kRequestTimeout, so that it learns the cause.
 constexpr Duration kVerificationTimeout = 20s;
@@ -59,6 +60,7 @@ class Leader final : public TermHandler {
 
   Task<Status> run() override {
     tasks_.spawn(run_ticks());
+    forget_resolved_recovery(state_);
     for (;;) {
       while (!std::exchange(state_.has_work, false)) co_await state_.work.wait();
       if (state_.cluster->is_stale()) co_return co_await save_staleness();
@@ -206,6 +208,7 @@ class Leader final : public TermHandler {
       if (tick % 2 == 0) maintenance_.start_moves();
       if (tick % 2 == 1) attachments_.fence_silent_attachments();
       if (tick % 5 == 0) raise_feature_level(state_);
+      if (tick % 10 == 0) forget_resolved_recovery(state_);
       if (tick % 20 == 0) targets_.save_progress();
     }
   }
@@ -322,6 +325,21 @@ class Leader final : public TermHandler {
         state_, *volume, context_.environment.get_time() + kVerificationTimeout);
   }
 
+  bool may_have_unknown_targets() const {
+    return state_.cluster->may_lack_volumes() || !state_.diverged_shards.empty();
+  }
+
+  // The status then lists every target that an earlier message has missed as down.
+  Task<> wait_for_contact_or_silence() {
+    const TimePoint start_time = state_.get_time();
+    const auto is_undecided = [&](const auto& entry) {
+      return !entry.second.is_silent && entry.second.last_contact_time < start_time;
+    };
+    while (std::ranges::any_of(state_.shards, is_undecided) &&
+           state_.get_time() < start_time + kContactTimeout)
+      co_await sleep_for(context_.environment, kTickInterval);
+  }
+
   // M1, for the commands whose reply does not wait for a fence or an epoch.
   Task<Status> wait_until_recoverable(const pb::AdminRequest& request) {
     const TimePoint deadline = context_.environment.get_time() + kRequestTimeout;
@@ -353,8 +371,7 @@ class Leader final : public TermHandler {
                          : state_.commands.execute_once(format_principal(peer), request, executor);
     auto reply = co_await execution;
     if (!reply.is_ok()) co_return reply.get_status();
-    if (state_.cluster->may_lack_volumes() &&
-        (request.has_fence_whole_node() || request.has_stop_cluster())) {
+    if (may_have_unknown_targets() && (request.has_fence_whole_node() || request.has_stop_cluster())) {
       co_return make_error(
           ErrorCode::kUnavailable,
           "the known volumes are {}, but the targets that the metadata recovery missed may serve "
@@ -365,6 +382,7 @@ class Leader final : public TermHandler {
     volume_service_.expand_volume_summary(*reply);
     status_.add_used_bytes(*reply);
     TWINBLOCK_CO_RETURN_IF_ERROR(co_await wait_until_recoverable(request));
+    if (request.has_revoke_credential()) co_await wait_for_contact_or_silence();
     pb::ControlMessage message;
     *message.mutable_admin_reply() = std::move(*reply);
     co_return message;
@@ -476,6 +494,10 @@ class Leader final : public TermHandler {
     }
     pb::AdminReply reply;
     reply.set_message("the credential is revoked");
+    if (may_have_unknown_targets()) {
+      *reply.mutable_message() += ", but stays valid on the targets that the metadata recovery missed";
+      reply.mutable_status()->add_problems()->set_description(reply.message());
+    }
     return reply;
   }
 

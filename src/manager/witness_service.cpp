@@ -70,7 +70,9 @@ Task<Result<pb::AdminReply>> WitnessService::stop_cluster() {
     }
   }
   std::string message = fmt::format("{} of {} drives are sealed", sealed_count, state_.drives.size());
-  if (std::ranges::any_of(state_.groups, [](const auto& entry) { return may_serve_io(entry.second); })) {
+  // A majority that has restarted behind a partition would fail the groups over when it returns.
+  if (2 * unsealed_targets.size() > state_.targets.size() ||
+      std::ranges::any_of(state_.groups, [](const auto& entry) { return may_serve_io(entry.second); })) {
     co_return make_error(
         ErrorCode::kBusy,
         "only {}, and {} may still serve IO, because they are disconnected or run release 1.0.0; "

@@ -14,8 +14,8 @@ def test_revocation_names_the_target_that_lacks_it(cluster):
 def test_revocation_fails_while_all_replicas_of_a_group_lack_it(start_cluster):
     cluster, (first_id, second_id) = start_with_one_group(start_cluster)
     issue_credential(cluster, "client", "retired")
-    with pause_until_down(cluster, first_id), pause_until_down(cluster, second_id):
-        assert_refused(cluster.run("credential", "revoke", "client:retired", check=False), "stays valid on")
+    cluster.pause(first_id, second_id)
+    assert_refused(cluster.run("credential", "revoke", "client:retired", check=False), "stays valid on")
 
 
 def test_stop_fails_if_its_command_leaves_the_target_running(cluster):

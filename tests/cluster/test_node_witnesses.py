@@ -60,12 +60,16 @@ def test_targets_that_were_restored_with_the_metadata_wait_if_a_node_knows_a_lat
     wait_for_running_targets(cluster, 4)
     for target_id in old_ids:
         cluster.run("target", "drain", target_id)
-    connect_nbd(cluster.serve("data").get_uri()).pwrite(NEW_BLOCK, 0)
+    connect_nbd((server := cluster.serve("data")).get_uri()).pwrite(NEW_BLOCK, 0)
     kill_simultaneously(cluster, *cluster.list_process_ids())
     restore_manager(cluster)
     for target_id in old_ids:
         restore_drive_image(cluster, target_id)
     start_processes(cluster, "manager-1", *old_ids)
+    wait_for_problem(cluster, wait_cause="unproven_replica", targets=[])
+    server.kill()
+    cluster.kill("manager-1")
+    start_processes(cluster, "manager-1")
     problem = wait_for_problem(cluster, wait_cause="unproven_replica", targets=[])
     assert "a node has seen a later epoch" in problem["description"]
 

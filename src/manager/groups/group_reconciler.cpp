@@ -325,6 +325,7 @@ void GroupReconciler::reconcile(Group& group) {
                (!assignment.drive->has_been_reachable || assignment.stored->is_rolled_back() ||
                 may_hide_disputed_epoch(group, assignment));
       });
+  store_dispute(state_, group);
   group.may_serve_elsewhere = may_originals_serve(state_, group);
   cancel_outdated_salvage(group);
   rule_out_unrecorded_epochs(state_, group);
@@ -501,6 +502,7 @@ void GroupReconciler::activate_pending_epoch(Group& group) {
   state_.edit_group(group).is_unproven = false;
   state_.edit_group(group).is_branch_due = false;
   group.is_epoch_disputed = false;
+  store_dispute(state_, group);
   group.is_salvage_requested = false;
   group.replica_wait.reset();
   ++state_.activated_epoch_count;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/simulation_hooks.h"
+#include "manager/groups/replica_trust.h"
 #include "manager/metadata/recovery_evidence.h"
 #include "manager/metadata/target_list.h"
 
@@ -161,6 +162,30 @@ void register_missed_drives(ClusterState& state, const std::string& target_name,
     if (!target.drive_checksums().empty()) targets.Add(std::move(target));
   }
   state.should_wake_incomplete_groups = true;
+}
+
+void store_dispute(ClusterState& state, Group& group) {
+  const uint32_t epoch = group.is_epoch_disputed ? group.disputed_epoch : 0;
+  if (group.stored->disputed_epoch == epoch) return;
+  // An operator can end only this wait without a loss, so a false claim causes no other lasting one.
+  const auto awaits_confirmation = [&](const ReplicaAssignment& member) {
+    return member.replica != nullptr && has_registered(*member.drive) &&
+           may_hide_disputed_epoch(group, member);
+  };
+  if (epoch == 0 || std::ranges::any_of(group.assignments, awaits_confirmation))
+    state.edit_group(group).disputed_epoch = epoch;
+}
+
+void forget_resolved_recovery(ClusterState& state) {
+  if (!state.cluster->has_unknown_drives() || state.cluster->may_lack_volumes() ||
+      std::ranges::any_of(state.groups, [](const auto& entry) {
+        const Group& group = entry.second;
+        return !group.volumes.empty() && (group.stored->is_unproven || group.stored->is_branch_due);
+      }))
+    return;
+  state.edit_cluster().clear_has_unknown_drives();
+  ++state.drive_set_version;
+  state.request_majority();
 }
 
 std::set<std::string> list_unrecorded_epoch_witnesses(const Group& group) {

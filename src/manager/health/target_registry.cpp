@@ -49,6 +49,16 @@ bool is_newer_than_metadata(const ClusterState& state, const Volume& volume, con
           entry.stored_checksum() != compute_descriptor_checksum(volume.get_state()));
 }
 
+// A diverged shard may have the only copies of a volume, which no operator has given up.
+std::string find_unknown_volume(ClusterState& state, const pb::RegisterShard& registration) {
+  for (const pb::VolumeVersion& entry : registration.volumes()) {
+    if (state.find_volume(entry.volume_id()) == nullptr &&
+        !state.deleted_volume_ids->contains(VolumeId{entry.volume_id()}))
+      return fmt::format("volume {}", entry.volume_id());
+  }
+  return {};
+}
+
 // Whether another term raised the revision to the reported number, before this metadata was restored.
 bool has_diverged(const ClusterState& state, const pb::RegisterShard& registration) {
   const auto next_term = std::ranges::upper_bound(state.terms, registration.highest_metadata_revision(), {},
@@ -171,13 +181,16 @@ std::string TargetRegistry::find_staleness(const std::string& target_name,
 Status TargetRegistry::register_shard(SessionId id, const std::string& target_name,
                                       const pb::RegisterShard& registration) {
   TWINBLOCK_RETURN_IF_ERROR(validate_registration(target_name, registration));
-  if (detect_diverged_shard(state_, id, target_name, registration)) {
+  const bool has_diverged_group = detect_diverged_shard(state_, id, target_name, registration);
+  const std::string evidence = has_diverged_group ? find_unknown_volume(state_, registration)
+                                                  : find_staleness(target_name, registration);
+  if (has_diverged_group && evidence.empty()) {
     // The diverged drive has opened late.
     if (const auto previous = state_.shards.find(id); previous != state_.shards.end())
       unregister_shard(previous->second, false);
     return {};
   }
-  if (const std::string evidence = find_staleness(target_name, registration); !evidence.empty()) {
+  if (!evidence.empty()) {
     mark_coverage("manager_stale_metadata");
     spdlog::error("target {} has seen {}, which the metadata lacks", target_name, evidence);
     state_.edit_cluster().set_is_stale(true);

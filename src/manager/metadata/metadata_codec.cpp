@@ -84,6 +84,8 @@ void load_group(pb::StoredGroup& record, ClusterState& state) {
   metadata.required_proof = record.required_proof();
   metadata.is_branch_due = record.is_branch_due();
   metadata.has_unknown_branch = record.has_unknown_branch();
+  group.disputed_epoch = metadata.disputed_epoch = record.disputed_epoch();
+  group.is_epoch_disputed = record.disputed_epoch() != 0;
   group.unrepaired_volume_ids.insert(group.get_active().unrepaired_volume_ids().begin(),
                                      group.get_active().unrepaired_volume_ids().end());
   metadata.mirrored_writes = record.mirrored_writes();
@@ -147,6 +149,7 @@ pb::StoredGroup make_stored_group(const Group& group) {
   record.set_required_proof(group.stored->required_proof);
   record.set_is_branch_due(group.stored->is_branch_due);
   record.set_has_unknown_branch(group.stored->has_unknown_branch);
+  record.set_disputed_epoch(group.stored->disputed_epoch);
   *record.mutable_mirrored_writes() = group.stored->mirrored_writes;
   record.mutable_unmirrored_writes()->Add(group.stored->unmirrored_writes.begin(),
                                           group.stored->unmirrored_writes.end());

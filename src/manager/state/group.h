@@ -68,6 +68,7 @@ struct GroupMetadata {
   pb::RequiredProof required_proof{};  // If is_unproven.
   bool is_branch_due = false;
   bool has_unknown_branch = false;
+  uint32_t disputed_epoch = 0;
   bool accepts_torn_blocks = false;
   Drive* move_source = nullptr;
   Drive* move_destination = nullptr;

@@ -74,10 +74,10 @@ Result<pb::ClusterStatus> AdminSession::fetch_status(Duration timeout) {
   return std::move(*reply->mutable_status());
 }
 
-Status AdminSession::revoke_credential(uint64_t serial) {
+Result<pb::AdminReply> AdminSession::revoke_credential(uint64_t serial) {
   pb::AdminRequest request;
   request.mutable_revoke_credential()->set_certificate_serial(serial);
-  return send_request(request).get_status();
+  return send_request(request);
 }
 
 void AdminSession::sleep_for(Duration duration) {

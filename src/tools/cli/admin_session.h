@@ -21,7 +21,7 @@ class AdminSession {
 
   Result<pb::AdminReply> send_request(pb::AdminRequest request, Duration timeout = kAdminTimeout);
   Result<pb::ClusterStatus> fetch_status(Duration timeout = kAdminTimeout);
-  Status revoke_credential(uint64_t serial);
+  Result<pb::AdminReply> revoke_credential(uint64_t serial);
   // Runs the event loop, which keeps the connections alive.
   void sleep_for(Duration duration);
 

@@ -185,11 +185,16 @@ Status revoke_credentials(const CredentialOptions& options, const GlobalOptions&
                   "this is the credential in use; issue another and revoke this one with it");
   if (warn_if_in_use(**session, *serials) && !options.is_confirmed)
     TWINBLOCK_RETURN_IF_ERROR(confirm_on_terminal(fmt::format("{} is in use. Revoke it?", options.selector)));
+  Status shortfall;
   for (const uint64_t serial : *serials) {
-    TWINBLOCK_RETURN_IF_ERROR((*session)->revoke_credential(serial));
+    const Result<pb::AdminReply> reply = (*session)->revoke_credential(serial);
+    if (!reply.is_ok()) return reply.get_status();
+    if (!reply->status().problems().empty())
+      shortfall = make_error(ErrorCode::kUnavailable, "{}", reply->message());
     const std::string& directory = (*session)->get_config().local_directory;
     if (!directory.empty()) TWINBLOCK_RETURN_IF_ERROR(record_revocations(directory, {serial}));
   }
+  TWINBLOCK_RETURN_IF_ERROR(shortfall);
   const Result<std::string> remark = describe_disconnected_targets(**session);
   if (!remark.is_ok()) return remark.get_status();
   print_message(global, fmt::format("revoked serial {}{}", fmt::join(*serials, ", "), *remark));

@@ -24,7 +24,7 @@ struct MetadataOptions {
 Status restore_revocations(AdminSession& session, const std::string& cluster_directory) {
   Status refusal;
   for (const uint64_t serial : list_recorded_revocations(cluster_directory)) {
-    Status status = session.revoke_credential(serial);
+    Status status = session.revoke_credential(serial).get_status();
     if (status.is_ok()) continue;
     if (status.get_code() != ErrorCode::kBusy) return status;
     refusal = std::move(status);

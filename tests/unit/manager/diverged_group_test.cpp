@@ -80,10 +80,21 @@ TEST_P(OperatorDecisionTest, ClusterServesBesideDivergedDrives) {
   start_targets(current_targets);
   EXPECT_EQ(get_status().health(), "ok");
   EXPECT_TRUE(attach(add_node("a"), "EXCLUSIVE").is_ok());
+  expect_admin("confirm_metadata {}");
+  EXPECT_EQ(run_admin("fence_whole_node { name: 'a' }").get_code(), ErrorCode::kUnavailable);
+  EXPECT_THAT(expect_admin("revoke_credential { certificate_serial: 12345 }").message(),
+              HasSubstr("stays valid"));
   crash_manager(0);
   start_manager_process(0);
   simulation.run_for(10s);
   EXPECT_OK(run_admin("create_volume { name: 'other' size_bytes: 1048576 copy_count: 2 }").get_status());
+}
+
+TEST_P(OperatorDecisionTest, DivergedDriveWithAnUnknownVolumeEndsTheLeadership) {
+  continue_on_outdated_targets(GetParam());
+  (second->volumes[2] = second->volumes.begin()->second).mutable_volume()->set_volume_id(2);
+  start_targets(current_targets);
+  EXPECT_FALSE(managers[0].manager->is_leader());
 }
 
 TEST_P(OperatorDecisionTest, RecoveryWithoutTheOtherSideKeepsTheDivergedDrives) {
@@ -131,6 +142,18 @@ TEST_F(DivergedGroupTest, SecondRecoveryStillLacksTheMissedTargets) {
   EXPECT_THAT(run_admin("stop_cluster {}").get_status().get_message(), HasSubstr("may serve others"));
 }
 
+TEST_F(DivergedGroupTest, ResolvedRecoveryDoesNotMakeALaterOneDoubtARunningMirror) {
+  recover_on(outdated_targets);
+  start_targets(current_targets);
+  expect_admin("recover_metadata {}");
+  ASSERT_TRUE(complete_copies());
+  simulation.run_for(10s);
+  StubTarget& lost_target = get_replica_target(0);
+  crash_manager(0);
+  force_recovery({&lost_target});
+  EXPECT_TRUE(complete_copies());
+}
+
 TEST_F(DivergedGroupTest, TwoRecoveriesIssueDifferentVolumeIds) {
   recover_on(current_targets);
   const uint64_t volume_id = create_volume("a").volume().volume_id();
@@ -169,7 +192,10 @@ TEST_F(DivergedGroupTest, TwoGroupsWithOneIdAreNotMerged) {
     replica.mutable_active_record()->set_group_id(group_id);
   }
   recover_on(outdated_targets);
-  EXPECT_THAT(get_refusal_after_return(current_targets),
+  start_targets(current_targets);
+  EXPECT_FALSE(managers[0].manager->is_leader());  // The metadata lacks their volume.
+  for (const StubTarget& target : targets) EXPECT_GT(target.count_replicas(), 0) << target.name;
+  EXPECT_THAT(run_admin("recover_metadata {}").get_status().get_message(),
               HasSubstr(fmt::format("group {} has served on two sets of drives", group_id)));
 }
 

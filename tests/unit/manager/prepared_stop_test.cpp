@@ -35,7 +35,7 @@ TEST_F(PreparedStopTest, ClusterStopSealsTheTargetsThatReturnFromAPartition) {
   }
   simulation.run_for(30s);
   const uint32_t epoch = get_group().epoch();
-  expect_admin("stop_cluster {}");
+  EXPECT_EQ(run_admin("stop_cluster {}").get_code(), ErrorCode::kBusy);  // They may have restarted.
   simulation.get_fabric().heal();
   EXPECT_FALSE(complete_copies());
   EXPECT_EQ(get_group().epoch(), epoch);
