@@ -135,6 +135,18 @@ bool can_skip_handover(const Group& group, const HandoverPair& pair) {
          !has_fence_after(group, pair.evicted->stored->complete_through_epoch());
 }
 
+pb::WaitCause get_missing_interval_proof(const Group& group, const ReplicaAssignment& assignment) {
+  for (const pb::ReceivedInterval* interval : list_bridging_intervals(group, assignment)) {
+    const bool is_recorded =
+        assignment.replica != nullptr &&
+        std::ranges::count(assignment.replica->salvage_source().received_intervals(),
+                           interval->epochs().first_epoch(), &pb::EpochInterval::first_epoch) > 0;
+    const pb::WaitCause cause = get_missing_proof(assignment, interval->incarnation());
+    if (!is_recorded && cause != pb::WAIT_CAUSE_NONE) return cause;
+  }
+  return pb::WAIT_CAUSE_NONE;
+}
+
 bool can_add_member(const Group& group, const Drive& drive) {
   const auto& replicas = group.get_active().replicas();
   return replicas.size() < kMaxReplicaCount &&
@@ -227,19 +239,18 @@ Trust get_trust(const Group& group, const ReplicaAssignment& assignment) {
 }
 
 pb::WaitCause get_missing_proof(const Group& group, const ReplicaAssignment& assignment) {
-  // A source of a salvage was proven when it installed that epoch.
+  // A source of a salvage was proven when it installed that epoch, as far as that salvage needed it.
   const bool is_salvage_source =
       assignment.replica != nullptr && group.get_active().phase() == pb::GROUP_PHASE_SALVAGING;
-  if (!assignment.drive->is_reachable() || is_salvage_source) return pb::WAIT_CAUSE_NONE;
+  if (!assignment.drive->is_reachable()) return pb::WAIT_CAUSE_NONE;
+  if (is_salvage_source) return get_missing_interval_proof(group, assignment);
   if (assignment.is_merge_source() && !is_proven(group, assignment))
     return get_missing_member_proof(group, assignment);
   if (group.is_epoch_disputed && assignment.is_merge_source() && may_hide_disputed_epoch(group, assignment))
     return pb::WAIT_CAUSE_UNPROVEN_REPLICA;
   if (group.is_eligible(assignment)) return pb::WAIT_CAUSE_NONE;
-  for (const pb::ReceivedInterval* interval : list_bridging_intervals(group, assignment)) {
-    const pb::WaitCause cause = get_missing_proof(assignment, interval->incarnation());
-    if (cause != pb::WAIT_CAUSE_NONE) return cause;
-  }
+  if (const pb::WaitCause cause = get_missing_interval_proof(group, assignment); cause != pb::WAIT_CAUSE_NONE)
+    return cause;
   return assignment.stored->complete_through_epoch() == 0
              ? pb::WAIT_CAUSE_NONE
              : get_missing_proof(assignment, assignment.stored->complete_incarnation());
