@@ -240,6 +240,8 @@ Task<bool> Replica::prepare_service(ReplicaContext& context) {
     if (phase == pb::GROUP_PHASE_SALVAGING) drive_.check_result(co_await prepare_salvage_source(context));
   } else if (phase == pb::GROUP_PHASE_MERGING) {
     if (has_damage() && does_merge_rely_on_own_map(context)) transition_to(DamageState::kUnhandled);
+    if (has_damage() && context.get_own_replica().has_damaged_map())
+      co_await prepare_damaged_replica(context);
   } else if (context.get_own_replica().join_epoch() != applied_join_epoch_) {
     co_await join_group(context);
   }

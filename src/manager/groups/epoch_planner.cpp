@@ -224,10 +224,10 @@ class EpochPlanner {
       }
     }
     const bool is_member_absent = members_.size() < current_assignments_.size();
-    add_rolled_back_sources();
+    add_partial_sources();
     if (members_.size() == 1) return record_.set_phase(pb::GROUP_PHASE_SERVING);
     for (pb::Replica& replica : *record_.mutable_replicas()) {
-      if (replica.is_rolled_back()) continue;
+      if (replica.has_unknown_tail()) continue;  // A partial source.
       const ReplicaAssignment& assignment = *group_.find_assignment(replica.drive_uuid());
       add_merge_source(assignment);
       // An unproven replica may have lost a write of which only an absent member has an intact copy.
@@ -267,10 +267,11 @@ class EpochPlanner {
     }
   }
 
-  // E4: a member without a witness may have lost a write that a rolled-back one has retained. An image from
+  // E4: a member without a witness may have lost a write that a rolled-back one has retained, or a syncing
+  // one with a damaged map. An image from
   // before the active epoch is no source: it has no such write, and may hold versions that were dropped
   // since.
-  void add_rolled_back_sources() {
+  void add_partial_sources() {
     const auto is_witnessed_member = [&](const Drive* drive) {
       return is_witnessed(*drive,
                           get_serving_incarnation(group_, *group_.find_assignment(drive->get_uuid())));
@@ -279,12 +280,17 @@ class EpochPlanner {
         std::ranges::any_of(members_, is_witnessed_member))
       return;
     for (const ReplicaAssignment* assignment : current_assignments_) {
-      if (!assignment->has_lost_commits() || assignment->lacks_install_record ||
-          assignment->stored->is_damaged() || !assignment->drive->is_reachable())
-        continue;
+      // One that reports its damage again, as an earlier release does, must not restart the merge for ever.
+      const bool is_source =
+          assignment->has_lost_commits()
+              ? !assignment->stored->is_damaged()
+              : assignment->is_member() && !is_in_sync(*assignment->replica) &&
+                    assignment->stored->is_damaged() != assignment->replica->has_damaged_map();
+      if (!is_source || assignment->lacks_install_record || !assignment->drive->is_reachable()) continue;
       pb::Replica* replica = add_replica(*assignment->drive, pb::REPLICA_STATE_SYNCING);
       if (replica == nullptr) continue;
-      replica->set_is_rolled_back(true);
+      replica->set_is_rolled_back(assignment->has_lost_commits());
+      replica->set_has_damaged_map(!assignment->has_lost_commits());
       replica->set_has_unknown_tail(true);
       replica->set_is_unproven(true);
     }

@@ -55,7 +55,8 @@ struct ReplicaAssignment {
   bool is_member() const { return replica != nullptr && !replica->is_former(); }
   // It has received every write of the active epoch, and can supply them in a merge.
   bool is_merge_source() const {
-    return is_member() && !has_lost_commits() && (is_in_sync(*replica) || !stored->is_damaged());
+    return is_member() && !has_lost_commits() &&
+           (is_in_sync(*replica) || (!stored->is_damaged() && !replica->has_damaged_map()));
   }
 };
 

@@ -65,5 +65,16 @@ TEST_F(RecoveryTest, SalvageKeepsAResendThatARejoiningReplicaHasNotSettled) {
   EXPECT_THAT(read_blocks(0, {0, 1, 2}), ElementsAre("r", "r", "lost"));
 }
 
+TEST_F(RecoveryTest, SyncingSourceWithADamagedMapSuppliesItsWritesToAMerge) {
+  fill_blocks({0, 1}, 2048, 'a');
+  damage_first_map_page(1);
+  activate_epoch({{0}, {1, 2}});
+  write({1}, make_write(5000, take_version(), 'n'), false);
+  ASSERT_EQ(read_block(1, 0), "not ready");
+  merge_replicas(
+      {{0}, {.target_index = 1, .join_epoch = 2, .has_unknown_tail = true, .has_damaged_map = true}});
+  EXPECT_THAT(read_blocks(0, {0, 5000}), ElementsAre("a", "n"));
+}
+
 }  // namespace
 }  // namespace twinblock::test
