@@ -36,7 +36,8 @@ def test_drive_with_a_reflink_survives_a_full_file_system(start_cluster, exit_st
 
         wait_until(write_and_check_log, "a refused write", 30)
         path.with_name("filler").unlink()
-        wait_until(lambda: list_drive_states(cluster, TARGET) == ["up"], "the drive", 30)
+        # The stall can cause an eviction, which lasts until the probes clear it.
+        wait_until(lambda: list_drive_states(cluster, TARGET) in (["up"], ["slow"]), "the drive", 30)
         write_pattern(handle, "last", 32 * MIB)
         check_pattern(handle, "last", 32 * MIB)
     assert "has failed" not in cluster.read_log(TARGET)

@@ -262,6 +262,9 @@ SalvagePlan plan_window(const ReplicaContext& context, const BlockRange& window,
       for (const BlockRun& run : runs)
         version = run.has_flag(kRunSuspect) ? version : std::max(version, run.version);
       plan.lost_runs.push_back(make_lost_run(runs.front(), version));
+    } else if (is_restorable_mark(runs[context.replica_index])) {
+      // A write that no source has may have replaced the mark, so its page must not return.
+      plan.dataless_runs.push_back(make_lost_run(runs.front(), make_mark_version(context, {}, false)));
     }
   }
   return plan;

@@ -159,6 +159,7 @@ TEST_P(OverloadTest, DeliversThePeakFairlyWithoutFenceOrFailover) {
   const double format_1_share = measure_store_share(false);
   const double format_2_share = measure_store_share(true);
   EXPECT_GE(delivered_share / format_2_share, 0.9 / format_1_share);
+  EXPECT_GE(delivered_share, 0.8871);
   EXPECT_GE(format_2_share, 0.93);
   fmt::print(
       "{:.3f} of the peak (stores alone: {:.3f} and {:.3f}), {} to {} KiB per volume, light writes within {} "

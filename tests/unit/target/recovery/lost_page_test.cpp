@@ -51,5 +51,15 @@ TEST_F(LostPageTest, AcknowledgesNoWriteThatTheRestoredBlockWouldHide) {
   EXPECT_EQ(read_block(0, 0), "a");
 }
 
+TEST_F(LostPageTest, AutomaticSalvageMakesItsUnprovenMarksFinal) {
+  record.set_is_automatic_salvage(true);
+  activate_epoch({{.target_index = 0, .complete_through_epoch = 3}}, pb::GROUP_PHASE_SALVAGING);
+  ASSERT_TRUE(wait_for_copy(0));
+  record.set_is_automatic_salvage(false);
+  activate_epoch({{0}, {2, 5}});
+  detach_writers();
+  EXPECT_THAT(read_blocks(0, {0, 1000}), ElementsAre("lost", "b"));
+}
+
 }  // namespace
 }  // namespace twinblock::test
