@@ -27,3 +27,5 @@ so their records stay. `tests/cluster/test_libnbd_clients.py` shows both cases.
 
 **Not fixed.** A daemon that cannot inspect fio, as in a container, still fails those writes on a shared export. It cannot tell fio from a proxy that has dropped a reply,
 [whose resend](nbd-server-taken-for-client.md#why-no-rule-serves) would replace another node's write. That case is an expected failure.
+
+The first rule missed the same shell as `python3 -m nbd`, which a further tester noticed. The test now covers both commands.

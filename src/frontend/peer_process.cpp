@@ -39,8 +39,10 @@ bool has_option(const ProcessImage& image, std::string_view name) {
 
 // nbdsh runs `python3 -mnbd`, whose standard input has commands and no client.
 bool is_command_input(const ProcessImage& image, const ProcessChannel& channel) {
-  return image.arguments.size() > 1 && image.arguments[1] == "-mnbd" && channel.descriptor == STDIN_FILENO &&
-         channel.kind == ProcessChannel::Kind::kOther;
+  const auto& arguments = image.arguments;
+  const bool is_nbd_shell = (arguments.size() > 1 && arguments[1] == "-mnbd") ||
+                            (arguments.size() > 2 && arguments[1] == "-m" && arguments[2] == "nbd");
+  return is_nbd_shell && channel.descriptor == STDIN_FILENO && channel.kind == ProcessChannel::Kind::kOther;
 }
 
 // An emulator starts an NBD server only by a monitor command, so such a listener belongs to something else.

@@ -23,9 +23,10 @@ def test_successive_jobs_of_one_fio_process_can_restore_earlier_data(server):
     run_program(*command)
 
 
-def test_write_of_an_exited_nbdsh_with_piped_commands_can_be_repeated(server):
+@pytest.mark.parametrize("command", ["nbdsh", "python3 -m nbd"])
+def test_write_of_an_exited_nbdsh_with_piped_commands_can_be_repeated(server, command):
     result = subprocess.run(
-        ["nbdsh", "--uri", server.volume_uri, "--command", "-"],
+        [*command.split(), "--uri", server.volume_uri, "--command", "-"],
         input=f"h.pwrite({OLD_BLOCK!r}, 0)",
         env={"PATH": "/usr/bin"},
         capture_output=True,
