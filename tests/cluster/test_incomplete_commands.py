@@ -1,8 +1,10 @@
 """Commands that cannot complete say so, and can be repeated."""
 
+import tomllib
+
 from harness.machine import wait_until
-from maintenance_support import block_copies, pause_until_down, start_with_one_group
-from operations_support import assert_refused, issue_credential
+from maintenance_support import block_copies, get_config_path, pause_until_down, start_with_one_group
+from operations_support import assert_refused, edit_config, issue_credential
 
 
 def test_revocation_names_the_target_that_lacks_it(cluster):
@@ -22,15 +24,34 @@ def test_stop_fails_if_its_command_leaves_the_target_running(cluster):
     assert_refused(cluster.run("target", "stop", "target-1", exec="true", check=False), "still runs")
 
 
-def test_replacement_can_be_repeated_after_a_failed_reload_of_a_target_with_relative_paths(start_cluster):
-    cluster, (target_id, _) = start_with_one_group(start_cluster, targets=3)
-    drive_uuid = cluster.get_target_status(target_id)["drives"][0]["uuid"]
+def restart_with_relative_paths(cluster, target_id):
     cluster.kill(target_id)
     run_command = [cluster.binary_path, "target", "run", "--config", "config.toml"]
     process = cluster.spawn(target_id, ["env", "--chdir", cluster.directory / target_id, *run_command])
     wait_until(
-        lambda: cluster.get_target_status(target_id)["drives"][0]["path"] == "drive-1.img", "the target"
+        lambda: "drive-1.img" in [drive["path"] for drive in cluster.get_target_status(target_id)["drives"]],
+        "the target",
     )
+    return process
+
+
+def test_removal_keeps_a_drive_whose_path_ends_with_the_relative_path(start_cluster):
+    cluster = start_cluster(targets=2, drive_size="256M")
+    config_path = get_config_path(cluster, "target-1")
+    other_path = config_path.parent / "other/drive-1.img"
+    other_path.parent.mkdir()
+    cluster.run("drive", "format", other_path, config=config_path, size="256M")
+    edit_config(config_path, drives=["other/drive-1.img", "drive-1.img"])
+    process = restart_with_relative_paths(cluster, "target-1")
+    cluster.run("drive", "drain", "target-1", "drive-1.img")
+    cluster.run("drive", "remove", "target-1", "drive-1.img", reload_exec=f"kill -HUP {process.pid}")
+    assert tomllib.loads(config_path.read_text())["drives"] == [str(other_path)]
+
+
+def test_replacement_can_be_repeated_after_a_failed_reload_of_a_target_with_relative_paths(start_cluster):
+    cluster, (target_id, _) = start_with_one_group(start_cluster, targets=3)
+    drive_uuid = cluster.get_target_status(target_id)["drives"][0]["uuid"]
+    process = restart_with_relative_paths(cluster, target_id)
     command = [
         "drive",
         "replace",

@@ -157,12 +157,20 @@ class TargetProcess {
   }
 
   void reload_drives() {
-    const Result<TargetConfig> config = load_target_config(config_path_);
+    Result<TargetConfig> config = load_target_config(config_path_);
     if (!config.is_ok()) {
       spdlog::error("cannot reload the drives: {}", config.get_status());
       return;
     }
     spdlog::info("reloading `drives` from {}", config_path_);
+    // A command that edits the list can make a relative path absolute.
+    for (std::string& path : config->drive_paths) {
+      for (const auto& [known_path, shard_index] : shard_indexes_) {
+        std::error_code error;
+        const auto absolute_path = std::filesystem::absolute(known_path, error).lexically_normal();
+        if (!shard_indexes_.contains(path) && absolute_path == path) path = known_path;
+      }
+    }
     std::vector<std::vector<std::string>> shard_paths(config_.shard_count);
     for (const std::string& path : config->drive_paths) {
       if (shard_indexes_.contains(path)) shard_paths[shard_indexes_[path]].push_back(path);

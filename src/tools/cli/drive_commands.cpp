@@ -76,14 +76,17 @@ bool is_same_entry(const std::filesystem::path& left_path, const std::filesystem
          is_same_drive(left_path.parent_path(), right_path.parent_path());
 }
 
-// A target that was started with a relative --config reports paths from its own working directory.
-std::string resolve_reported_path(const std::string& reported_path,
+// A target that was started with a relative --config reports paths from its working directory, which is
+// usually that of the configuration or an ancestor.
+std::string resolve_reported_path(const std::string& reported_path, const TargetFile& target,
                                   const std::vector<std::string>& candidates) {
   if (std::filesystem::path(reported_path).is_absolute()) return reported_path;
-  const std::string suffix = std::filesystem::path("/" + reported_path).lexically_normal();
-  const auto match = std::ranges::find_if(
-      candidates, [&](const std::string& path) { return normalize_path(path).ends_with(suffix); });
-  return match == candidates.end() ? reported_path : *match;
+  for (std::filesystem::path directory = target.path; directory.has_relative_path();) {
+    directory = directory.parent_path();
+    std::string path = normalize_path(directory / reported_path);
+    if (std::ranges::count(candidates, path, normalize_path) > 0) return path;
+  }
+  return reported_path;
 }
 
 Status check_same_cluster(const AdminSession& session, const TargetConfig& config) {
@@ -343,7 +346,8 @@ Status release_drive(AdminSession& session, const DriveOptions& options, const G
   const Result<TargetFile> target = load_target_file(options, global);
   if (!target.is_ok()) return target.get_status();
   // The device name of an absent drive may by now belong to a successor, which is listed by a symbolic link.
-  const std::string drive_path = resolve_reported_path(selection->drive.path(), target->config.drive_paths);
+  const std::string drive_path =
+      resolve_reported_path(selection->drive.path(), *target, target->config.drive_paths);
   const auto is_entry = [&](const std::string& path) {
     return state == DriveState::kDrained ? is_same_drive(path, drive_path) : is_same_entry(path, drive_path);
   };
@@ -404,7 +408,8 @@ Status replace_drive(const DriveOptions& options, const GlobalOptions& global) {
   const Result<DriveSelection> old_drive = select_drive(**session, options);
   if (!old_drive.is_ok()) return old_drive.get_status();
   const std::string& new_path = options.paths.front();
-  const std::string old_path = resolve_reported_path(old_drive->drive.path(), target->config.drive_paths);
+  const std::string old_path =
+      resolve_reported_path(old_drive->drive.path(), *target, target->config.drive_paths);
   const bool is_same_path = is_same_drive(new_path, old_path);
   TWINBLOCK_RETURN_IF_ERROR(check_reloadable(**session, options));
 
@@ -412,7 +417,7 @@ Status replace_drive(const DriveOptions& options, const GlobalOptions& global) {
   const Result<pb::TargetStatus> status = fetch_target_status(**session, options.target_name);
   if (!status.is_ok()) return status.get_status();
   const auto has_new_path = [&](const pb::DriveStatus& drive) {
-    return is_same_drive(resolve_reported_path(drive.path(), {new_path}), new_path);
+    return is_same_drive(resolve_reported_path(drive.path(), *target, {new_path}), new_path);
   };
   const bool is_new_drive_unused = std::ranges::none_of(status->drives(), [&](const pb::DriveStatus& drive) {
     return has_new_path(drive) && drive.replica_count() != 0;
