@@ -14,6 +14,7 @@
   A tester then showed that it needed the original holder, whose restart after a rebuild leaves only copies of the version.
 - **Later fixes:** A second rejoin dropped the content under the torn block. It now retains that content, and lists the version as torn
   again before it restores it. The [limit of 256 retained blocks](rejoin-dropped-the-copies-of-omitted-blocks.md) is now 65,536.
+  The simulator's seed 9100019798 (`--destroy-data`) lost a block that a lower resend had reached after the rejoin. It is now listed as torn.
 - **Not covered:** Retained blocks are in memory, so a crash of the mirror during its rejoin loses those that were unsettled or torn there.
 - **Tests:** `test_damaged_half_write_*`, `MissedWriteTest`, and the simulator's fault `half_write_outage` with its rejoin check.
 - **Cost:** One test of each run in a read reply, up to 1,024 ranges in memory for each replica, and three optional fields.

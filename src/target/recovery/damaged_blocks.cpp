@@ -219,7 +219,8 @@ Task<Result<bool>> keep_former_content(ReplicaContext& context, BlockRange block
       has_state(kRunDamaged) || has_state(0))
     co_return false;
   const BlockRun& local = states[context.replica_index];
-  if ((local.flags & (kRunSuspect | kRunDamaged | kRunLost)) != 0 || local.applied_epoch > last_epoch) {
+  const bool is_intact = (local.flags & (kRunSuspect | kRunDamaged | kRunLost)) == 0;
+  if (!is_intact || local.applied_epoch > last_epoch) {
     // An earlier rejoin could not disprove the write, so the torn version must be durable before the content.
     if (const auto previous = context.retained_blocks.find_previous_content(block, damaged.version)) {
       context.has_unique_content = true;
@@ -228,8 +229,14 @@ Task<Result<bool>> keep_former_content(ReplicaContext& context, BlockRange block
       co_return true;
     }
     const std::optional<RetainedBlock> retained = context.retained_blocks.find_block(block);
-    if (!retained || retained->run.applied_epoch > last_epoch || retained->run.version >= damaged.version)
-      co_return false;
+    if (!retained || retained->run.applied_epoch > last_epoch || retained->run.version >= damaged.version) {
+      // A lower resend has replaced that content since the rejoin. It disproves nothing.
+      if (!is_intact || local.applied_epoch < replica.join_epoch() || damaged.has_flag(kRunTorn))
+        co_return false;
+      context.has_unique_content = true;
+      TWINBLOCK_CO_RETURN_IF_ERROR(co_await list_as_torn(context, block.segment, damaged));
+      co_return true;
+    }
     TWINBLOCK_CO_RETURN_IF_ERROR(co_await context.restore_block(block.segment, *retained));
   }
   context.has_unique_content = true;

@@ -87,6 +87,16 @@ TEST_F(MissedWriteTest, MirrorWithoutAWitnessKeepsItsContentForAnOperator) {
   EXPECT_THAT(read_blocks(1, {0, 1}), ElementsAre("a", "u"));
 }
 
+TEST_F(MissedWriteTest, MirrorKeepsALowerResendFromAfterItsRejoin) {
+  corrupt_blocks(0, 'h');
+  activate_epoch({{0}, {.target_index = 1, .join_epoch = 2, .complete_through_epoch = 1}});
+  write({0, 1}, make_write(0, lower_version, 'w'), false);
+  copy_replica(1);
+  EXPECT_EQ(read_block(1, 0), "torn");
+  accept_torn_blocks({{0}, {1}});
+  EXPECT_EQ(read_block(1, 0), "w");
+}
+
 TEST_F(MissedWriteTest, SecondRejoinKeepsTheContentUnderATornBlock) {
   activate_epoch({{0}});
   rejoin_mirror(0);
