@@ -7,5 +7,6 @@
   eviction, so a new leader does the same. It still waits after such a fence, and if the manager knows that the successor has held the
   group before, because that one may have a damaged map.
 - **Tests:** `test_group_serves_from_the_evicted_replica_and_its_successor` and
-  `test_group_serves_from_the_evicted_replica_after_a_leader_change`.
+  `test_group_serves_from_the_evicted_replica_after_a_leader_change`. `test_group_serves_from_the_evicted_replica_after_a_fence` is
+  expected to fail; no fix for it was tried.
 - **Cost:** If that salvage cannot prove a block, the returning mirror needs a witness or `cluster confirm-drives`.

@@ -10,3 +10,4 @@
 - **Not covered:** The blocks beyond these limits, and a crash before the copy has restored them.
 - **Test:** `MissedWriteTest.MirrorKeepsItsContentAmongOver256UnsettledBlocks`.
 - **Cost:** 4 KiB of memory and one read for each unsettled block during a rejoin, up to 256 MiB for each drive.
+  That limit is checked before each load, so rejoins that start together can each reach it.
