@@ -40,9 +40,14 @@ DamageLog::CopyState DamageLog::get_disk_state(const Disk& disk, const BlockRang
                : CopyState::kDamaged;
   bool has_reverted = false;
   bool is_witnessed = false;
+  bool has_earlier_loss = false;
   for (const Event* event : list_open_events(group_id, drive_uuid)) {
     if (!event->has_lost_commits) continue;
     has_reverted |= can_revert(event->kind);
+    // A running target has rewritten its damaged log from memory, so that witness exposes no earlier loss.
+    if (has_earlier_loss && event->kind != DamageKind::kErasure && !event->image.can_open && image.can_open)
+      continue;
+    has_earlier_loss = true;
     is_witnessed = has_witness(*event, group_id);
   }
   if (is_witnessed) return CopyState::kLostWithWitness;
