@@ -22,7 +22,7 @@ check accepts or the injector avoids, it asked whether a promise excludes the ca
 | The final bursts accept fences, reservation conflicts, and timeouts that an attachment has set below 10 s. | "A fenced attachment fails every queued and future request." "IO stalls until its 10 s timeout at most" |
 | A group whose members all have undetected damage of one block may delete its former replicas. | Each current copy was damaged separately, which is the loss of all copies. A copy reads no block whose version it has (R2). |
 | A shared write fails after every replica has lost its lock. | "During a failure, IO stalls until its 10 s timeout at most, and then fails." (L4, L8) |
-| A salvage proves no block if recovered metadata lacks the last epoch. | "Blocks that it cannot prove current are lost, and listed." (R5) |
+| A salvage proves no block if recovered metadata lacks the last epoch. | "Blocks that it cannot prove current are lost, and listed." R5 also requires that a node knows that epoch, which the oracle does not check. |
 | The independent `damage` scenario waits for the scrub before the next fault. | Damage to the mirror before that repair is the loss of all copies. |
 
 ## Needed for an open bug
@@ -54,7 +54,7 @@ A second model, which also wrote none of the checks, removed or narrowed these.
 | Exemption | Now | What it had hidden |
 |---|---|---|
 | After replaced metadata, a former replica proves nothing. | Removed. A recovery with [over 256 unmirrored ranges](salvage-after-metadata-recovery.md) would fail the check. | [A recovery forgot a source](source-disconnects-during-recovery.md). |
-| No replica need prove a block after an interrupted salvage. | Its successor has the same sources. | |
+| No replica need prove a block after an interrupted salvage. | Its successor has the same sources. | [It omitted a source](salvage-omitted-an-unproven-interval.md). |
 | Several replicas have lost one map page; an unsettled resend proves nothing. | Removed with their bugs. | |
 | Damage to any drive with an intact copy excuses the block. | All of them must be damaged. | |
 | An erased mirror counts as restarted. | Removed. | The check of R11 never ran after an erasure: 1 of 1,230 seeds failed without the rule, and now 236 of 962. |
@@ -64,8 +64,8 @@ A second model, which also wrote none of the checks, removed or narrowed these.
 | Overlapping or unanswered reservation commands end the check. | The commits order them. | |
 | G5 omits the time before a resend for all requests of its node. | Only for that request. | |
 
-The stricter oracle was wrong in three cases, which it now accepts. A fence had committed its start, and a crash prevented its repair requests. Recovered metadata
-lacked the last epoch. A resend failed after a metadata recovery, whose skipped attachment ids count as another attachment.
+The stricter oracle was wrong in four cases, which it now accepts. A fence had committed its start, and a crash prevented its repair requests. Recovered metadata
+lacked the last epoch. A resend failed after a metadata recovery, whose skipped attachment ids count as another attachment. Another node's attach was still in progress.
 
 Neither R11 nor F8 was found by the existing faults once it had a switch: no seed of 1,796 failed without R11's fence condition, and 1 of 2,000 reached F8 at all.
 Each now has a timed fault.
@@ -82,6 +82,7 @@ These gaps remain. None accepts wrong data.
 | Final bursts | The first may fail. No check asks whether a fence was needed, except while the managers are down. |
 | Waits | Seals, voters and damaged maps come from the manager, and failures count over the whole run. A needless wait can pass. |
 | Lost blocks | The activated epochs and the started fences come from the metadata, so a needless one can excuse a loss. Replaced metadata counts as a fence of later writes too. Any corruption in a group excuses its blocks that had a failed write. |
+| Refusals (C5) | Corruption in any volume of the group explains a refusal after lost commits, although the product now needs it in the attachment's own. |
 | Full pool | It starts only on a healed pool. |
 | Independent `resend` | It counts more discards as unconfirmed than the daemon does, so its bound of one error for each is loose. |
 
@@ -92,7 +93,7 @@ These gaps remain. None accepts wrong data.
 | The ublk recovery test reads outside the written range. | Its writes overlap, and F5 requires an error for a resend that was read and overwritten. |
 | The filling-drive test writes 14% of a drive per second. | No promise names a rate. A faster writer can get "no space" while other drives have some. |
 | The fairness bound is 85% of an equal share. | Its fixed seed passes, but 3 of 12 others gave 84.5%. They were not run again. |
-| The overload test counts the redundancy of drive format 2 as throughput. | Weaker: 88.7% of the peak instead of 90%. |
+| The overload test allows for the redundancy of drive format 2. | Weaker: 88.7% of the peak instead of 90%. |
 | The independent `resend` scenario let one unconfirmed discard explain any number of errors. | Now one, outside a resend window. The scenario had no request outside one, and now has 3 s. An expected failure shows the unbounded errors. |
 | The quota test refilled etcd until the status reported it. | Restored: one excess over the quota must be reported. |
 | The drive reload test accepts four errors of shared writes when both mirrors are killed. | Its earlier form was wrong, since L4 gives that error. An exclusive writer beside them must now have none. |
@@ -118,7 +119,7 @@ A proof needs two histories that no process can tell apart, and a reason why no 
 | [Unknown proxies](interrupted-nbd-clients.md), [NBD servers](nbd-server-taken-for-client.md) | Proved, given that use with no fault gets no error. |
 | [Delayed FIN](fin-behind-unsent-data.md) | Proved behind a proxy. For a direct host it names a fix, and rejects it for its cost. |
 | [IO without a manager](io-timeout-while-resuming.md) | Not proved: it names a fix, and rejects it for its cost. |
-| [Reads on full drives](full-drive-fences.md), [refusals of an intact volume](refusal-of-an-intact-volume.md) | Not proved: neither rules out an earlier record or reserve. |
+| [Reads on full drives](full-drive-fences.md) | Not proved: it does not rule out an earlier record or reserve. |
 
 ## Missing evidence
 

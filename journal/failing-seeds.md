@@ -202,3 +202,8 @@ A seed replays only at its commit. The suffix D stands for `--destroy-data`.
 | 6411D, `--faults last_commit_rot` | 0c0bf5b | healing | Mistake of the simulator. A fault damaged the map page under a torn block, whose version hid that from the damage log. The oracle took the replica for complete, and rejected the documented wait after a power loss of the others. | the damage log now reads the previous content, which also relaxes the checks of lost blocks, pending writes and the excluded case for such a block |
 | 8400106817D | c003f25 | healing | Product bug. The mirror of an evicted replica was erased, and a suspect block of the successor stopped the automatic salvage. | [fixed](suspect-block-stopped-an-automatic-salvage.md) |
 | 8600209479, 8600297730 | a2a942d | healing | The same after a power loss of the mirror, which then needed `confirm-drives`. | [fixed](suspect-block-stopped-an-automatic-salvage.md) |
+| 9000003361D, 9000027707D, 9000036156D, 9000042051D, 9000046991D, 9010033577 | 6107a35 | G4 | Mistake of the simulator. Recovered metadata lacked the group's last epoch, so the salvage proved no block (R5). | oracle fixed, not replayed |
+| 9000008145D | 6107a35 | continuity | Mistake of the simulator. A resend failed after a metadata recovery, which counts as another attachment. | oracle fixed, not replayed |
+| 9100035274D, 9100050528D, 9100075103D | 80189ac | continuity | Mistake of the simulator. A resend failed while another node's attach was in progress. So did 9010035657 at 6107a35. | oracle fixed; the three pass with it |
+| 9100019798D | 80189ac | R8 | Product bug. A returning mirror lost its intact block after a lower resend. | [fixed](damaged-half-write-and-returning-mirror.md) |
+| 9100070082D | 80189ac | G2 | Mistake of the simulator. Its operator confirmed a drive whose last commit was zeroed with its watermark, after both mirrors were destroyed, which is documented to return old data. It had credited the witness of later log damage, which the target had rewritten. | oracle fixed; passes with it |
