@@ -5,7 +5,7 @@ metadata, and started without two newer targets. When they returned, `recover-me
 
 **Cause.** After a reboot of all targets, each group skips at least 64 epochs (M2), so the restored record had the higher epoch.
 
-**Fix.** The group record lists its last four such gaps. A recovery is refused, and names the drives, if another record has continued into or
+**Fix.** The group record lists its last 32 such gaps. A recovery is refused, and names the drives, if another record has continued into or
 past a gap without listing it.
 
 **Rejected.** A branch (M5) for each gap: eight power losses would displace the branches of salvages, and the leader would take the newer
@@ -13,4 +13,4 @@ drives for given up.
 
 **Test.** `test_recovery_does_not_replace_the_data_of_the_newer_targets`.
 
-**Cost.** Up to 40 bytes in a group record.
+**Cost.** About 10 bytes in a group record for each reboot of all targets.

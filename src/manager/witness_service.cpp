@@ -71,7 +71,12 @@ Task<Result<pb::AdminReply>> WitnessService::stop_cluster() {
   }
   std::string message = fmt::format("{} of {} drives are sealed", sealed_count, state_.drives.size());
   // A majority that has restarted behind a partition would fail the groups over when it returns.
-  if (2 * unsealed_targets.size() > state_.targets.size() ||
+  const size_t absent_count = std::ranges::count_if(state_.targets, [&](const auto& entry) {
+    return unsealed_targets.contains(entry.first) &&
+           std::ranges::all_of(entry.second.shards,
+                               [](const auto& shard) { return shard.second->is_silent; });
+  });
+  if (2 * absent_count > state_.targets.size() ||
       std::ranges::any_of(state_.groups, [](const auto& entry) { return may_serve_io(entry.second); })) {
     co_return make_error(
         ErrorCode::kBusy,

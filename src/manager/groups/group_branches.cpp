@@ -6,7 +6,7 @@ namespace twinblock::manager {
 namespace {
 
 constexpr int kMaxBranchCount = 8;
-constexpr int kMaxGapCount = 4;
+constexpr int kMaxGapCount = 32;
 
 bool is_requested_salvage(const pb::GroupRecord& record) {
   return record.phase() == pb::GROUP_PHASE_SALVAGING && !record.is_automatic_salvage();

@@ -38,7 +38,8 @@ Status check_group(const std::vector<ReportedRecord>& reports) {
     for (const ReportedRecord& other : reports) {
       if (!excludes_record(*report.record, *other.record)) continue;
       const auto missed_drives = list_excluded_drives(*report.record, reports);
-      if (has_used_skipped_epoch(*report.record, *other.record)) {
+      if (has_used_skipped_epoch(*report.record, *other.record) &&
+          !excludes_record(*other.record, *report.record)) {
         return make_error(
             ErrorCode::kBusy,
             "group {} was restored with the metadata, and has served without drives that had later writes; "
@@ -46,11 +47,12 @@ Status check_group(const std::vector<ReportedRecord>& reports) {
             report.record->group_id(), fmt::join(missed_drives, ", "));
       }
       if (excludes_record(*other.record, *report.record)) {
-        return make_error(ErrorCode::kBusy,
-                          "group {} has served on two sets of drives after forced recoveries, and either may "
-                          "have the later writes; take out or format ({}) or ({})",
-                          report.record->group_id(), fmt::join(missed_drives, ", "),
-                          fmt::join(list_excluded_drives(*other.record, reports), ", "));
+        return make_error(
+            ErrorCode::kBusy,
+            "group {} has served on two sets of drives after a restore or forced recoveries, and either may "
+            "have the later writes; take out or format ({}) or ({})",
+            report.record->group_id(), fmt::join(missed_drives, ", "),
+            fmt::join(list_excluded_drives(*other.record, reports), ", "));
       }
       return make_error(
           ErrorCode::kBusy,

@@ -42,6 +42,19 @@ TEST_F(PreparedStopTest, ClusterStopSealsTheTargetsThatReturnFromAPartition) {
   for (const StubTarget& target : targets) EXPECT_EQ(get_target_state(target.name), "stopped");
 }
 
+TEST_F(PreparedStopTest, ClusterStopSucceedsIfConnectedTargetsHaveLostADrive) {
+  start();
+  for (StubTarget& target : targets) {
+    target.drives.push_back({.uuid = target.name + "-lost", .capacity_bytes = drive_bytes});
+    target.register_again();
+    simulation.run_for(1s);
+    target.drives.pop_back();
+    target.register_again();
+  }
+  simulation.run_for(5s);
+  expect_admin("stop_cluster {}");
+}
+
 TEST_F(PreparedStopTest, DriveThatIsAddedToAStoppingTargetGetsNoReplica) {
   start();
   EXPECT_OK(change_target(first->name, "PREPARE_STOP").get_status());
