@@ -39,4 +39,4 @@ made them, and so is one to before the target's last start.
 The attachment's own newest block is no substitute for that list, because a write with a lower version can be in a later commit.
 
 The record retains up to 64 sources of about 45 bytes, which covers about seven absences that begin at different times. A manager of an earlier
-release drops them. The attachment then refuses, as before.
+release drops them, and a second absence is missed if the node's session ends before its first merge. The attachment then refuses, as before.

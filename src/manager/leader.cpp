@@ -495,7 +495,9 @@ class Leader final : public TermHandler {
     pb::AdminReply reply;
     reply.set_message("the credential is revoked");
     if (may_have_unknown_targets()) {
-      *reply.mutable_message() += ", but stays valid on the targets that the metadata recovery missed";
+      *reply.mutable_message() +=
+          ", but stays valid on the targets that the metadata recovery missed; run `twinblock cluster "
+          "confirm-metadata` if they have returned or are lost for good";
       reply.mutable_status()->add_problems()->set_description(reply.message());
     }
     return reply;

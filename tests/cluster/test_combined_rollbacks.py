@@ -30,7 +30,7 @@ from metadata_support import (
     write_block,
 )
 from operations_support import assert_refused
-from recovery_support import BLOCK_SIZE, MIB, make_block
+from recovery_support import BLOCK_SIZE, MIB, erase_metadata, make_block
 
 OLD_BLOCK, NEW_BLOCK = make_block("data", 0), make_block("new", 0)
 
@@ -172,7 +172,7 @@ def test_truthful_confirmation_after_a_zeroed_commit_returns_no_old_data(start_c
     assert attempt_read(open_node("reader")) == NEW_BLOCK
 
 
-def restore_site_without_its_newer_targets(start_cluster):
+def restore_site_without_its_newer_targets(start_cluster, replace_metadata=restore_manager):
     """Returns the cluster and the restored targets."""
     cluster, old_ids = start_with_one_group(start_cluster, targets=2)
     cluster.kill("manager-1")
@@ -185,7 +185,7 @@ def restore_site_without_its_newer_targets(start_cluster):
         cluster.run("target", "drain", target_id)
     write_block(cluster, "new")
     kill_simultaneously(cluster, *cluster.list_process_ids())
-    restore_manager(cluster)
+    replace_metadata(cluster)
     for target_id in old_ids:
         restore_drive_image(cluster, target_id)
     start_processes(cluster, "manager-1", *old_ids)
@@ -205,6 +205,19 @@ def test_recovery_does_not_replace_the_data_of_the_newer_targets(start_cluster):
     cluster.run("cluster", "recover-metadata", allow_missing_targets=True)
     cluster.run("cluster", "confirm-metadata", accept_unproven_groups=True)
     assert read_block(cluster) == make_block("new", 0)
+
+
+@known_issue("after a recovery on restored drives, the leader deletes the replicas of newer targets")
+def test_recovered_site_does_not_replace_the_data_of_the_newer_targets(start_cluster, open_node):
+    cluster, _ = restore_site_without_its_newer_targets(start_cluster, erase_metadata)
+    wait_for_running_targets(cluster, 2)
+    cluster.run("cluster", "recover-metadata")
+    cluster.wait_until_healthy()
+    cluster.start()
+    wait_for_running_targets(cluster, 4)
+    result = attempt_read(open_node("reader"))
+    with expect_defect():
+        assert result != OLD_BLOCK
 
 
 @known_issue("the metadata and all targets that it lists are restored while newer targets are absent")

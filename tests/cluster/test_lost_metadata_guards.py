@@ -4,6 +4,7 @@ from frontend_support import Daemon
 from harness.known_issue import expect_defect, known_issue
 from harness.machine import wait_until
 from maintenance_support import format_drive, start_with_one_group
+from metadata_support import wait_for_running_targets
 from operations_support import assert_refused
 from recovery_support import erase_metadata
 
@@ -57,6 +58,21 @@ def test_revocation_fails_beside_blank_targets(start_cluster):
     result = cluster.run("credential", "revoke", 12345, check=False)
     with expect_defect():
         assert result.returncode == 1
+
+
+@known_issue("a forced recovery needs confirm-metadata even after all missed targets have returned")
+def test_revocation_succeeds_after_the_missed_targets_have_returned(start_cluster):
+    cluster, mirror_ids = start_with_one_group(start_cluster, targets=4)
+    cluster.kill(*set(cluster.list_process_ids()) - set(mirror_ids))
+    erase_metadata(cluster)
+    cluster.start(only="manager-1")
+    wait_for_running_targets(cluster, 2)
+    cluster.run("cluster", "recover-metadata", allow_missing_targets=True)
+    cluster.start()
+    wait_for_running_targets(cluster, 4)
+    result = cluster.run("credential", "revoke", 12345, check=False)
+    with expect_defect():
+        assert result.returncode == 0
 
 
 def test_refused_detach_completes_after_the_recovery(start_cluster):

@@ -73,6 +73,14 @@ def test_targets_that_were_restored_with_the_metadata_wait_if_a_node_knows_a_lat
     problem = wait_for_problem(cluster, wait_cause="unproven_replica", targets=[])
     assert "a node has seen a later epoch" in problem["description"]
 
+    cluster.run("credential", "revoke", 12345)  # Waits until the targets have stored the target list.
+    cluster.kill("manager-1")
+    erase_metadata(cluster)
+    start_processes(cluster, "manager-1")
+    wait_for_running_targets(cluster, 2)
+    cluster.run("cluster", "recover-metadata")
+    wait_for_problem(cluster, wait_cause="incomplete_recovery")
+
 
 @pytest.mark.parametrize("is_recovered", [False, True])
 def test_restored_mirrors_wait_if_the_metadata_lacks_the_attachment_of_the_witness(

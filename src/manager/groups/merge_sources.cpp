@@ -9,11 +9,11 @@ namespace {
 constexpr int kMarkedSourceCount = 8;
 constexpr int kMaxRetainedSourceCount = 64;
 
-uint64_t get_absent_attachment_mask(const Group& group, TimePoint now) {
+uint64_t get_absent_attachment_mask(const Group& group, TimePoint since_time) {
   uint64_t mask = 0;
   for (const auto& [id, volume] : group.volumes) {
     for (const Attachment* attachment : volume->attachments) {
-      if (attachment->node == nullptr || now - attachment->node->last_contact_time >= kNodeSilenceThreshold)
+      if (attachment->node == nullptr || attachment->node->last_contact_time <= since_time)
         mask |= uint64_t{1} << (to_integer(attachment->id) % 64);
     }
   }
@@ -62,13 +62,16 @@ void retain_merge_sources(const Group& group, pb::GroupRecord& next, TimePoint n
       group.get_active().phase() == pb::GROUP_PHASE_SERVING || active_sources.empty()
           ? 0
           : active_sources.rbegin()->absent_attachment_mask();
-  const uint64_t absent_mask = get_absent_attachment_mask(group, now) | inherited_mask;
+  const uint64_t absent_mask =
+      get_absent_attachment_mask(group, now - kNodeSilenceThreshold) | inherited_mask;
   uint64_t marked_mask = release_sources(next, absent_mask);
   for (pb::MergeSource& source : sources) {
     source.set_absent_attachment_mask(source.absent_attachment_mask() & absent_mask);
     marked_mask |= source.absent_attachment_mask();
   }
   if (sources.rbegin()->merge_epoch() != next.epoch()) return;
+  // A node that was heard after the last merge has begun another absence.
+  marked_mask &= get_absent_attachment_mask(group, group.last_outage_time);
   for (int index = std::max(0, sources.size() - kMarkedSourceCount); index < sources.size(); ++index) {
     sources[index].set_absent_attachment_mask(sources[index].absent_attachment_mask() | inherited_mask |
                                               (absent_mask & ~marked_mask));

@@ -172,8 +172,11 @@ void store_dispute(ClusterState& state, Group& group) {
     return member.replica != nullptr && has_registered(*member.drive) &&
            may_hide_disputed_epoch(group, member);
   };
-  if (epoch == 0 || std::ranges::any_of(group.assignments, awaits_confirmation))
-    state.edit_group(group).disputed_epoch = epoch;
+  if (epoch != 0 && std::ranges::none_of(group.assignments, awaits_confirmation)) return;
+  state.edit_group(group).disputed_epoch = epoch;
+  // M5. The target list keeps this for a metadata recovery.
+  ++state.drive_set_version;
+  state.request_majority();
 }
 
 void forget_resolved_recovery(ClusterState& state) {

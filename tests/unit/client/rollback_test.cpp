@@ -293,6 +293,13 @@ TEST_F(RollbackTest, AcceptsAMergeWhoseDamageIsInAnotherVolume) {
 
 TEST_F(RollbackTest, AcceptsIntactMirrorsAfterMoreMergesThanTheRecordLists) {
   Client& client = attach(kExclusive);
+  // The marks of an earlier absence must not hide the next one.
+  client.process.pause();
+  simulation_.run_for(3s);
+  restart_mirrors({});
+  wait_until_healthy();
+  client.process.resume();
+  simulation_.run_for(5s);
   ASSERT_EQ(write_bytes(client, 0, make_bytes(1)), ErrorCode::kOk);
   client.process.pause();
   for (int restart_count = 0; restart_count < 20; ++restart_count) {
