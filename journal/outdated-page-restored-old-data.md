@@ -11,6 +11,9 @@ confirmation, or if it was the only copy.
 rule now guards the earlier reread of a page, before its blocks are marked. An automatic salvage makes the marks that it keeps final, because it cannot prove
 that no write has replaced them.
 
+A second tester found that a crash after the merge still revived the page, whose loss was only in memory. A merge with a damaged map now ends with a
+checkpoint (`RecoveryTest.CrashDoesNotReviveAPageThatAMergeHasSkipped`).
+
 **Test.** `test_pages_of_a_drive_from_an_image_restore_no_block` and `LostPageTest.AutomaticSalvageMakesItsUnprovenMarksFinal`. Only the tester's scripts cover the merge with a replacement.
 
 **Cost.** Until the record has dropped that merge, later transient faults of that replica's pages are final too.

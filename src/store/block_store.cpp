@@ -227,7 +227,11 @@ class LogStructuredStore final : public BlockStore {
   }
 
   Task<Status> commit_settles() override {
-    if (has_dropped_settle()) TWINBLOCK_CO_RETURN_IF_ERROR(co_await space_.wait_for_checkpoint());
+    // Like a dropped settle, the loss of a map page becomes durable only with a checkpoint.
+    const uint64_t damaged_page_count = state_.counters.damaged_page_count;
+    if (has_dropped_settle() || damaged_page_count > committed_damaged_page_count_)
+      TWINBLOCK_CO_RETURN_IF_ERROR(co_await space_.wait_for_checkpoint());
+    committed_damaged_page_count_ = damaged_page_count;
     state_.log.commit_lazy_entries();
     co_return co_await state_.log.wait_until_durable(state_.log.get_last_sequence());
   }
@@ -433,6 +437,7 @@ class LogStructuredStore final : public BlockStore {
   const DriveIdentity identity_;
   StoreState state_;
   uint64_t settle_checkpoint_count_ = 0;  // At this count, checkpoints hold the settles that the log lacks.
+  uint64_t committed_damaged_page_count_ = 0;
   SpaceManager space_{state_};
   BlockWriter writer_{state_, space_};
   BlockReader reader_{state_, space_};

@@ -498,6 +498,8 @@ Task<> Replica::run_merge() {
     co_await context.wait_before_retry(status);
   }
   co_await unreadable_blocks_.erase_readable_blocks(context.store);
+  // R10: the merge may have skipped the blocks of a lost page, so a restart must not read that page again.
+  if (has_damage() && !drive_.check_result(co_await context.store.commit_settles())) co_return;
   co_await report_completion({});
 }
 

@@ -1,4 +1,5 @@
 // R10: a map page of the only complete replica is intact again after its blocks were marked as lost.
+#include "protocol/drive_checksum.h"
 #include "unit/target/recovery/recovery_fixture.h"
 
 namespace twinblock::test {
@@ -59,6 +60,25 @@ TEST_F(LostPageTest, AutomaticSalvageMakesItsUnprovenMarksFinal) {
   activate_epoch({{0}, {2, 5}});
   detach_writers();
   EXPECT_THAT(read_blocks(0, {0, 1000}), ElementsAre("lost", "b"));
+}
+
+TEST_F(RecoveryTest, CrashDoesNotReviveAPageThatAMergeHasSkipped) {
+  fill_blocks({0, 1}, 1024, 'a');
+  damage_first_map_page(0);
+  activate_epoch({{0}, {2, 2}});
+  ASSERT_EQ(read_block(0, 0), "not ready");
+  activate_epoch({{.target_index = 0, .has_damaged_map = true, .is_unproven = true}, {2, 2}},
+                 pb::GROUP_PHASE_MERGING);
+  ASSERT_TRUE(wait_for_copy(0));
+  crash_target(0);
+  flip_first_map_page(0);
+  start_target(0);
+  pb::MergeSource& source = *record.add_recent_merge_sources();
+  source.set_drive_checksum(compute_drive_checksum(record.replicas(0).drive_uuid()));
+  source.set_merge_epoch(record.epoch());
+  activate_epoch({{0}, {2, 2}});
+  simulation.run_for(1s);
+  EXPECT_THAT(read_blocks(0, {0, 1000}), ElementsAre("lost", "a"));
 }
 
 }  // namespace
