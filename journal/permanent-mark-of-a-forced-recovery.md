@@ -7,7 +7,9 @@ left its groups unavailable, and their salvage lost every block.
 nothing cleared it.
 
 **Fix.** The leader clears it once no volume can be missing, and no group waits for a missed drive or for the first epoch after its acceptance.
+No volume can be missing once all missed drives have returned without a reboot or an unknown volume. The first version overlooked that.
 
-**Test.** `DivergedGroupTest.ResolvedRecoveryDoesNotMakeALaterOneDoubtARunningMirror`.
+**Test.** `DivergedGroupTest.ResolvedRecoveryDoesNotMakeALaterOneDoubtARunningMirror` and
+`test_revocation_succeeds_after_the_missed_targets_have_returned`.
 
 **Cost.** None.
