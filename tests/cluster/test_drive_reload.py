@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 
+from drive_support import list_drive_states
 from harness.history import History
 from harness.machine import wait_until
 
@@ -64,6 +65,10 @@ def test_all_drives_are_replaced_under_load_without_a_restart(start_cluster, sha
     cluster.start(only="manager-1")
     cluster.start(only=TARGET)
     restart_ns = time.monotonic_ns()
+    wait_until(
+        lambda: all("up" in list_drive_states(cluster, target_id) for target_id in (TARGET, "target-3")),
+        "the two targets that the drain needs",
+    )
     cluster.run("target", "drain", "target-2")  # Ends the wait for absent replicas after a cold start.
     cluster.wait_until_healthy()
     # Each of the two nodes has two requests in progress.
