@@ -15,8 +15,8 @@ drives for given up.
 
 **Cost.** About 10 bytes in a group record for each reboot of all targets.
 
-**A tester's finds.** The first version kept four gaps, and could attribute the later writes to the wrong side if both had a gap.
+**A tester's finds.** The first version kept four gaps, and could attribute the later writes to the wrong side if both had a gap. It also
+omitted the margin of a metadata recovery, so the leader of a recovered site deleted the newer replicas. An epoch within that margin now proves
+the metadata stale if it has none of the current replicas (`test_recovered_site_does_not_replace_the_data_of_the_newer_targets`).
 
-**Not fixed.** A gap is dropped after 32 further reboots. None is recorded if the restored site's metadata was recovered, because a drive that a
-forced recovery has missed can have a harmless epoch within its margin. The leader then deletes the newer replicas
-(`test_recovered_site_does_not_replace_the_data_of_the_newer_targets`). Recording the margin of a recovery that missed no drive was not tried.
+**Not fixed.** A gap is dropped after 32 further reboots or recoveries.

@@ -207,7 +207,6 @@ def test_recovery_does_not_replace_the_data_of_the_newer_targets(start_cluster):
     assert read_block(cluster) == make_block("new", 0)
 
 
-@known_issue("after a recovery on restored drives, the leader deletes the replicas of newer targets")
 def test_recovered_site_does_not_replace_the_data_of_the_newer_targets(start_cluster, open_node):
     cluster, _ = restore_site_without_its_newer_targets(start_cluster, erase_metadata)
     wait_for_running_targets(cluster, 2)
@@ -215,9 +214,8 @@ def test_recovered_site_does_not_replace_the_data_of_the_newer_targets(start_clu
     cluster.wait_until_healthy()
     cluster.start()
     wait_for_running_targets(cluster, 4)
-    result = attempt_read(open_node("reader"))
-    with expect_defect():
-        assert result != OLD_BLOCK
+    assert attempt_read(open_node("reader")) != OLD_BLOCK
+    assert_refused(cluster.run("cluster", "recover-metadata", check=False), "take out or format")
 
 
 @known_issue("the metadata and all targets that it lists are restored while newer targets are absent")

@@ -22,9 +22,8 @@ bool starts_branch(const ClusterState& state, const Group& group, const pb::Grou
 
 void add_skipped_epochs(const pb::GroupRecord& active, pb::GroupRecord& next) {
   auto& gaps = *next.mutable_skipped_epochs() = active.skipped_epochs();
-  // A drive that a recovery has missed can have a harmless epoch within its margin.
   const uint32_t skipped_count = next.epoch() - active.epoch() - 1;
-  if (active.epoch() == 0 || skipped_count < kMinEpochGap || skipped_count >= kMinEpochMargin) return;
+  if (active.epoch() == 0 || skipped_count < kMinEpochGap) return;
   if (gaps.size() >= kMaxGapCount) gaps.erase(gaps.begin());
   pb::EpochInterval& gap = *gaps.Add();
   gap.set_first_epoch(active.epoch() + 1);
@@ -36,6 +35,14 @@ void add_skipped_epochs(const pb::GroupRecord& active, pb::GroupRecord& next) {
 bool has_used_skipped_epoch(const pb::GroupRecord& record, const pb::GroupRecord& other) {
   const auto& other_gaps = other.skipped_epochs();
   return std::ranges::any_of(record.skipped_epochs(), [&](const pb::EpochInterval& gap) {
+    // Within a recovery's margin, an epoch with a reporting replica has acknowledged no write.
+    const bool is_margin = gap.last_epoch() - gap.first_epoch() + 1 >= kMinEpochMargin;
+    const auto is_shared = [&](const pb::Replica& replica) {
+      return find_replica(record, replica.drive_uuid()) != nullptr;
+    };
+    if (is_margin && (other.epoch() > gap.last_epoch() || other.replicas_size() < 2 ||
+                      std::ranges::any_of(other.replicas(), is_shared)))
+      return false;
     if (other.epoch() <= gap.last_epoch()) return other.epoch() >= gap.first_epoch();
     // A manager of an earlier release drops both lists.
     const bool may_have_dropped_gap =

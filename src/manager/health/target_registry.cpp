@@ -5,6 +5,7 @@
 #include "base/address.h"
 #include "base/quoted_text.h"
 #include "base/simulation_hooks.h"
+#include "manager/groups/group_branches.h"
 #include "manager/groups/unrecorded_epochs.h"
 #include "manager/health/diverged_shards.h"
 #include "manager/health/drive_witnesses.h"
@@ -160,7 +161,8 @@ std::string TargetRegistry::find_staleness(const std::string& target_name,
     for (const pb::ReplicaReport& replica : inventory.replicas()) {
       const Group* group = state_.find_group(replica.group_id());
       if (group == nullptr || replica.installed_epoch() > group->stored->last_epoch ||
-          replica.active_record().epoch() > group->get_active().epoch()) {
+          replica.active_record().epoch() > group->get_active().epoch() ||
+          has_used_skipped_epoch(group->get_active(), replica.active_record())) {
         return fmt::format("epoch {} of group {}", replica.installed_epoch(), replica.group_id());
       }
     }

@@ -38,7 +38,8 @@ Status check_group(const std::vector<ReportedRecord>& reports) {
     for (const ReportedRecord& other : reports) {
       if (!excludes_record(*report.record, *other.record)) continue;
       const auto missed_drives = list_excluded_drives(*report.record, reports);
-      if (has_used_skipped_epoch(*report.record, *other.record) &&
+      if (!has_diverging_branch(*report.record, *other.record) &&
+          has_used_skipped_epoch(*report.record, *other.record) &&
           !excludes_record(*other.record, *report.record)) {
         return make_error(
             ErrorCode::kBusy,
