@@ -207,3 +207,4 @@ A seed replays only at its commit. The suffix D stands for `--destroy-data`.
 | 9100035274D, 9100050528D, 9100075103D | 80189ac | continuity | Mistake of the simulator. A resend failed while another node's attach was in progress. So did 9010035657 at 6107a35. | oracle fixed; the three pass with it |
 | 9100019798D | 80189ac | R8 | Product bug. A returning mirror lost its intact block after a lower resend. | [fixed](damaged-half-write-and-returning-mirror.md) |
 | 9100070082D | 80189ac | G2 | Mistake of the simulator. Its operator confirmed a drive whose last commit was zeroed with its watermark, after both mirrors were destroyed, which is documented to return old data. It had credited the witness of later log damage, which the target had rewritten. | oracle fixed; passes with it |
+| 9100113273D | 80189ac | continuity | Mistake of the simulator. Overlapping writes were in flight when a serving epoch marked their block as lost. The oracle expected that only of a merge or salvage. | oracle fixed; passes with it |

@@ -153,15 +153,13 @@ bool LossOracle::may_have_undetected_damage(const pb::GroupRecord& record, const
 
 void LossOracle::inspect_group(const pb::GroupRecord& record) {
   const GroupId group_id{record.group_id()};
-  const auto update_end_time = [&](std::map<GroupId, int64_t>& end_times_ns, bool is_in_progress) {
-    if (is_in_progress) {
-      end_times_ns[group_id] = history::kNever;
-    } else if (const auto entry = end_times_ns.find(group_id); entry != end_times_ns.end()) {
-      entry->second = std::min(entry->second, context_.get_time_ns());
-    }
-  };
-  update_end_time(merge_end_times_ns_, record.phase() == pb::GROUP_PHASE_MERGING);
-  update_end_time(recovery_end_times_ns_, record.phase() != pb::GROUP_PHASE_SERVING);
+  if (record.phase() == pb::GROUP_PHASE_MERGING) {
+    merge_end_times_ns_[group_id] = history::kNever;
+  } else if (const auto entry = merge_end_times_ns_.find(group_id); entry != merge_end_times_ns_.end()) {
+    entry->second = std::min(entry->second, context_.get_time_ns());
+  }
+  EpochStart& start = last_epoch_starts_[group_id];
+  if (start.epoch != record.epoch()) start = {record.epoch(), context_.get_elapsed_time().count()};
   rejoin_check_.inspect_record(record);
   record_repaired_blocks(record);
   std::vector<const Disk*> disks;
@@ -244,9 +242,9 @@ bool LossOracle::may_be_unreadable(const BlockRange& block) const {
 bool LossOracle::may_fail_write(const history::Operation& operation, bool keeps_version) const {
   const BlockRange* block = damage_.find_block(operation);
   if (block == nullptr) return false;
-  const auto recovery_time = recovery_end_times_ns_.find(block->segment.group_id);
-  if (keeps_version && may_be_unreadable(*block) && recovery_time != recovery_end_times_ns_.end() &&
-      operation.invoke_ns < recovery_time->second)
+  const auto start = last_epoch_starts_.find(block->segment.group_id);
+  if (keeps_version && may_be_unreadable(*block) && start != last_epoch_starts_.end() &&
+      operation.invoke_ns < start->second.time_ns)
     return true;
   return may_be_refused(operation, block->segment.group_id) ||
          (needs_block_content(operation) &&

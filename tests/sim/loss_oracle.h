@@ -73,6 +73,10 @@ class LossOracle {
   std::string describe_group(GroupId group_id);
 
  private:
+  struct EpochStart {
+    uint32_t epoch = 0;
+    int64_t time_ns = 0;
+  };
   struct SalvageSources {
     std::vector<std::pair<const Disk*, uint32_t>> syncing_disks;  // Each with its join epoch.
     // Each, with the earlier syncing replicas beside it, has all acknowledged writes that those above lack.
@@ -120,8 +124,8 @@ class LossOracle {
   std::map<BlockRange, std::map<std::optional<Version>, std::set<std::string>>> damaged_blocks_;
   std::set<BlockRange> repaired_blocks_;  // Of `damaged_blocks_`: intact on an in_sync replica since then.
   std::set<BlockRange> torn_blocks_;
-  std::map<GroupId, int64_t> merge_end_times_ns_;     // Of the last merge; history::kNever until it ends.
-  std::map<GroupId, int64_t> recovery_end_times_ns_;  // The same, of the last merge or salvage.
+  std::map<GroupId, int64_t> merge_end_times_ns_;    // Of the last merge; history::kNever until it ends.
+  std::map<GroupId, EpochStart> last_epoch_starts_;  // Blocks become lost only at an epoch change.
   bool are_torn_blocks_allowed_ = false;
 };
 
