@@ -81,8 +81,9 @@ def test_every_operation_matches_the_openapi_document(cluster):
     call_operation("post", "/v1/volumes", body={"name": "huge", "size_bytes": 1 << 42}, expected_status=507)
     changes = {"size_bytes": 1 << 27, "iops_limit": 5000, "allowed_nodes": {"node_names": ["node-1"]}}
     call_operation("patch", "/v1/volumes/{name}", "data", changes)
-    changes = {"allowed_nodes": {"node_names": [None]}}
-    assert api.send_request("PATCH", "/v1/volumes/data", changes)[0] == 400
+    for element in (None, []):
+        changes = {"allowed_nodes": {"node_names": [element]}}
+        assert api.send_request("PATCH", "/v1/volumes/data", changes)[0] == 400
     cluster.serve("data", node="node-1")
     volume = call_operation("get", "/v1/volumes/{name}", "data")
     assert volume == cluster.show_volume("data") and (volume["size_bytes"], volume["iops_limit"]) == (

@@ -127,6 +127,9 @@ Status check_json_structure(std::string_view json) {
         return make_error(ErrorCode::kInvalidArgument,
                           "invalid request body: it is nested more than {} levels deep", kMaxJsonDepth);
     } else if (character == ']' || character == '}') {
+      // The parser flattens nested arrays.
+      if (open_brackets.ends_with("[["))
+        return {ErrorCode::kInvalidArgument, "invalid request body: an array contains an array"};
       if (!open_brackets.empty()) open_brackets.pop_back();
     } else if (open_brackets.ends_with('[') && json.substr(index).starts_with("null")) {
       return {ErrorCode::kInvalidArgument, "invalid request body: an array contains null"};
