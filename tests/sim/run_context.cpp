@@ -73,6 +73,13 @@ bool RunContext::has_marked_since(const Process& process, std::string_view mark,
          times->second.at(&process) >= start_ns;
 }
 
+bool RunContext::has_any_marked_since(std::string_view mark, int64_t start_ns) const {
+  const auto times = last_mark_times_ns_.find(mark);
+  return times != last_mark_times_ns_.end() &&
+         std::ranges::any_of(times->second,
+                             [start_ns](const auto& entry) { return entry.second >= start_ns; });
+}
+
 bool RunContext::should_inject_fault(std::string_view fault_point) {
   if (!are_faults_active) return false;
   auto entry = enabled_fault_points_.find(fault_point);

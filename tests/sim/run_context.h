@@ -92,6 +92,7 @@ class RunContext final : public SimulationHooks, public history::Recorder {
   const std::vector<history::AttachEvent>& get_attaches() const { return attaches_; }
   history::History copy_history() const;
   bool has_marked_since(const Process& process, std::string_view mark, int64_t start_ns) const;
+  bool has_any_marked_since(std::string_view mark, int64_t start_ns) const;
 
   bool is_rule_enabled(ProtocolRule rule) override { return !options.disabled_rules.contains(rule); }
   void mark_coverage(std::string_view mark) override;

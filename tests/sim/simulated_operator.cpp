@@ -266,7 +266,8 @@ bool SimulatedOperator::salvage_volumes(const pb::ClusterStatus& status, const p
     const pb::StoredGroup stored = damage_.get_stored_group(GroupId{id});
     const auto records = damage_.get_committed_records().find(GroupId{id});
     // R5: no source proves a block if a node knows that epoch.
-    const bool lacks_last_epoch = records != damage_.get_committed_records().end() &&
+    const bool lacks_last_epoch = stored.disputed_epoch() != 0 &&
+                                  records != damage_.get_committed_records().end() &&
                                   records->second.rbegin()->first > Epoch{stored.active().epoch()};
     if ((stored.is_unproven() || lacks_last_epoch) && oracle_.may_hide_epoch(GroupId{id})) {
       oracle_.record_unproven_group(GroupId{id});

@@ -79,7 +79,7 @@ bool AmbiguousWrites::was_read_and_overwritten(const Original& original, const H
               std::ranges::any_of(context_.attaching_processes[host.get_volume_state().volume().name()],
                                   [this](const Process* process) { return process != &daemon_process_; });
   // A metadata recovery skips attachment ids, because it cannot tell which of them were issued.
-  was_read |= context_.counters.contains("manager_metadata_recovered");
+  was_read |= context_.has_any_marked_since("manager_metadata_recovered", original.start_ns);
   // The export of the original may have been shared although its successor is not.
   const bool was_shared =
       std::ranges::any_of(context_.get_attaches(), [&](const history::AttachEvent& attach) {

@@ -30,8 +30,9 @@ class FrontEndMachine final : public ClientProgram, public ExportObserver {
   bool may_fail_write(const history::Operation& operation, bool keeps_version) const override {
     // L4, L8: every replica has lost the lock of a shared write.
     return oracle_.may_fail_write(operation, keeps_version) ||
-           context_.has_marked_since(client_.get_process(), "l4_error", operation.invoke_ns) ||
-           context_.has_marked_since(client_.get_process(), "l8_error", operation.invoke_ns);
+           (keeps_version &&
+            (context_.has_marked_since(client_.get_process(), "l4_error", operation.invoke_ns) ||
+             context_.has_marked_since(client_.get_process(), "l8_error", operation.invoke_ns)));
   }
   bool has_crashed_since(int64_t start_ns) const override { return last_crash_ns_ > start_ns; }
   AmbiguousWrites& get_ambiguous_writes() override { return ambiguous_writes_; }
