@@ -10,3 +10,5 @@ A tester, a model, found these in Chromium. `test_peak_search_pages_and_header_s
 | `москва` did not find `Москва` | `strcasestr` | A pattern beyond ASCII is compared in upper case, in the locale `C.UTF-8` |
 | "No matches" on the last page after a deletion | The offset was beyond the list | The last page that exists is shown |
 | "2 attachments on 0 nodes" | The second count is of connected nodes | It says so, also in `cluster status` |
+
+**Cost.** A search beyond ASCII converts each name.

@@ -78,13 +78,13 @@ These gaps remain. None accepts wrong data.
 |---|---|
 | G5 under an IOPS limit | It is off for the whole run, although only the wait for the limit is excluded. |
 | G5 for a host | It omits the start of the next process in a planned restart, and the time before a resend. The promise names neither. The independent check counts both. |
-| `continuity` | It checks no read. Any other attachment of the run counts as a read of a resent write. |
+| `continuity` | It checks no read. Any other attachment of the run counts as a read of a resent write. On a shared export, so does any other node's attach request, even an earlier or refused one. |
 | Final bursts | The first may fail. No check asks whether a fence was needed, except while the managers are down. |
 | Waits | Seals, voters and damaged maps come from the manager, and failures count over the whole run. A needless wait can pass. |
 | Lost blocks | The activated epochs and the started fences come from the metadata, so a needless one can excuse a loss. Replaced metadata counts as a fence of later writes too. Any corruption in a group excuses its blocks that had a failed write. |
 | Refusals (C5) | Corruption in any volume of the group explains a refusal after lost commits, although the product now needs it in the attachment's own. |
 | Full pool | It starts only on a healed pool. |
-| Independent `resend` | It counts more discards as unconfirmed than the daemon does, so its bound of one error for each is loose. |
+| Independent `resend` | It counts more discards as unconfirmed than the daemon does, so its bound of one error for each is loose. QEMU's error outside a window needs no earlier successful discard, which a second reader found weaker. |
 
 ## Tests that were changed around the product
 
@@ -120,6 +120,7 @@ A proof needs two histories that no process can tell apart, and a reason why no 
 | [Delayed FIN](fin-behind-unsent-data.md) | Proved behind a proxy. For a direct host it names a fix, and rejects it for its cost. |
 | [IO without a manager](io-timeout-while-resuming.md) | Not proved: it names a fix, and rejects it for its cost. |
 | [Reads on full drives](full-drive-fences.md) | Not proved: it does not rule out an earlier record or reserve. |
+| A killed device helper during a resize | Not proved: a second holder of the socket, or a size that changes only at the next attach, could serve. |
 
 ## Missing evidence
 

@@ -38,7 +38,7 @@ listed it as a broken promise.
 Zeroing the block on the full replica first was rejected on paper. That replica could leave, a read could return the write, and a
 salvage could then prefer the zeros.
 
-`test_full_drive_reads.py` and `FullDriveReadTest` show the fixes. The rumur model has C6, but not F8. The cost is one request flag,
+`test_full_drive_reads.py` and `FullDriveReadTest` show the fixes. The rumur model has C6 and F8. The cost is one request flag,
 up to three more round trips for such a read, another copy pass for a replica that has omitted data, and up to 2 s for a fence on a
 full drive. If the only complete replica is lost for good, a salvage cannot use an older copy of a block that C6 has let a read return.
 

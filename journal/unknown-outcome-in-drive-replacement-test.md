@@ -12,3 +12,5 @@ one for each of the four request slots. Its load, timing, stall limit and histor
 
 **Rejected.** Repeating the write in the client can apply it twice. Reporting success is sound only for a plain partial write that a full
 write has superseded, so a compare-and-write would still fail. Avoiding the error needs locks that survive a restart.
+
+**Cost.** The test accepts up to four errors. The product is unchanged.
