@@ -10,7 +10,7 @@ and a node with `TWINBLOCK_THREADING_CALLER` was never paused.
 reading.
 
 **What failed.** The first test had two threads and one child at a time, and passed without the fix. With six threads and four children it
-fails 3 of 3 runs.
+fails 3 of 3 runs. The first fix rebuilt a locked mutex in the child, which ThreadSanitizer reported; the child now gets a new state.
 
 **Cost.** A node on the caller's thread takes an uncontended mutex for each submit, poll and callback. A fork can wait a few milliseconds for an open.
 

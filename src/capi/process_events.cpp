@@ -4,7 +4,6 @@
 #include <pthread.h>
 
 #include <cstdlib>
-#include <memory>
 #include <mutex>
 
 #include "base/status.h"
@@ -20,20 +19,17 @@ struct ProcessState {
   std::unique_lock<std::shared_timed_mutex> fork_lock;
   std::mutex mutex;
   std::list<ProcessHook::Functions> hooks;
-  uint64_t fork_generation = 0;  // Changes only while the process has one thread.
+  uint64_t fork_generation = 0;                // Changes only while the process has one thread.
+  const ProcessState* parent_state = nullptr;  // Keeps it reachable for leak checkers.
 };
 
 // Never destroyed, because other threads keep running during exit().
 ProcessState* process_state = nullptr;
 
+// The child cannot unlock fork_mutex, because its thread has another id.
 void reset_after_fork() {
-  ++process_state->fork_generation;
-  process_state->hooks.clear();
-  process_state->mutex.unlock();
-  // Only the thread id of the parent could unlock it.
-  std::construct_at(&process_state->fork_mutex);
-  process_state->fork_lock.release();
-  process_state->admission_mutex.unlock();
+  process_state =
+      new ProcessState{.fork_generation = process_state->fork_generation + 1, .parent_state = process_state};
 }
 
 void pause_loops() {
