@@ -20,8 +20,11 @@ A zone is still retained if the log cannot spare it.
 The repair of a retained block may use the space reserved for discards. At first it still failed, because evacuation had
 taken that space; evacuation now leaves it while many zones are retained.
 
-On a drive over about 95% full, the exchange of a retained zone for a slot zone never began, because there were no holes for that zone's blocks.
-The retained zone now becomes a slot zone first, and a later evacuation returns a zone to the log.
+On a drive over about 95% full, the exchange of a retained zone for a slot zone never begins, because there are no holes for that zone's blocks.
+That is open.
+
+**What failed.** The retained zone became a slot zone first, and a later evacuation was to return a zone to the log. A tester, a model, then restarted full
+mirrors with 4% corrupt blocks: in 5 of 32 runs a drive ran out of log space and no longer opened. That is worse than failed overwrites, so the change is undone.
 
 ## Tests
 
@@ -30,5 +33,5 @@ The retained zone now becomes a slot zone first, and a later evacuation returns 
 ## Cost and limits
 
 An unaligned damaged block takes 8 KiB, and a sparse file keeps its zone until that is empty. In a sweep of 108 small drives, 90 to 100% full, with
-2 to 33% of their blocks corrupt, overwrites still failed on 10, down from 33. Each had at least 12% corrupt blocks. On a full file system they failed
-in 37 of 108 cases, down from 78; that sweep had no control without corruption.
+2 to 33% of their blocks corrupt, overwrites failed on 33, and on 10 with the undone change. On a full file system they failed
+in 78 and 37 of 108 cases; that sweep had no control without corruption.

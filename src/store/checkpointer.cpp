@@ -100,7 +100,7 @@ Task<uint64_t> Checkpointer::select_zones_to_evacuate(bool is_space_short) {
   // little.
   const uint32_t max_live_count = slots_per_zone - (zones.is_backing_exhausted() ? slots_per_zone / 8 : 1);
 
-  uint32_t retained_count = zones.get_retained_zone_count() + zones.get_borrowed_zone_count();
+  uint32_t retained_count = zones.get_retained_zone_count();
   uint64_t selected_count = 0;
   auto fullest = candidates.end();
   for (auto candidate = candidates.begin(); candidate != candidates.end(); ++candidate) {
@@ -140,7 +140,7 @@ Task<uint64_t> Checkpointer::select_zones_to_evacuate(bool is_space_short) {
     mark_coverage("store_evacuation");
     co_await pacer_.add_work(20 * kMapEntryCost);
   }
-  // The log gets a slot zone for each borrowed zone, and for each retained one, which can then become one.
+  // The log gets a slot zone for each retained zone, which can then become one.
   for (; retained_count > 0; --retained_count) {
     const uint32_t zone = zones.find_reclaimable_slot_zone();
     if (zone == 0 || zones.get_hole_count() < selected_count + slots_per_zone ||

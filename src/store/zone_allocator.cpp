@@ -11,7 +11,6 @@ namespace {
 constexpr uint32_t kMinFreeZoneCount = 4;
 // The smallest log reserve, and the zones that are kept for repairs.
 constexpr uint32_t kKeptBackedZoneCount = 40;
-constexpr uint32_t kExchangeHoleZoneCount = 16;
 
 uint32_t count_slots(const SlotBitmap& bitmap) {
   uint32_t count = 0;
@@ -191,7 +190,6 @@ void ZoneAllocator::mark_evacuating(uint32_t zone) {
     zones_by_hole_count_[to_integer(zones_[zone].use)].erase({hole_count, zone});
     hole_count_ -= hole_count;
     --slot_zone_count_;
-    if (borrowed_zone_count_ > 0) --borrowed_zone_count_;
   } else {
     TWINBLOCK_CHECK(zones_[zone].state == ZoneState::kLog);
   }
@@ -365,11 +363,6 @@ uint32_t ZoneAllocator::release_freed_space(uint32_t index) {
     zone.unmerged_count = 0;
     zone.is_needed_for_replay = false;
     if (retained_zones_.contains(index) && can_add_slot_zone()) return add_slot_zone(index);
-    // An exchange needs holes for the blocks of a slot zone.
-    if (retained_zones_.contains(index) && hole_count_ < kExchangeHoleZoneCount * slots_per_zone) {
-      ++borrowed_zone_count_;
-      return add_slot_zone(index);
-    }
   }
   if (zone.state != ZoneState::kSlots) return 0;
 

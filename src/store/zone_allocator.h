@@ -113,8 +113,6 @@ class ZoneAllocator {
     return retained_zones_.contains(geometry_.get_zone(sector));
   }
   uint32_t get_retained_zone_count() const { return retained_zones_.size(); }
-  // The retained zones that have become slot zones although the log could not spare them.
-  uint32_t get_borrowed_zone_count() const { return borrowed_zone_count_; }
   // A retained zone becomes a slot zone if the log can spare it. Each of its unaligned blocks then takes a
   // second slot. A checkpoint saves them as a record with this key, which earlier releases ignore.
   static constexpr std::string_view kUnalignedBlocksKey = "unaligned-blocks/1";
@@ -173,7 +171,6 @@ class ZoneAllocator {
   std::array<uint32_t, 2> open_slot_zones_{};  // By SlotUse.
   uint32_t untried_zone_count_ = 0;
   uint32_t slot_zone_count_ = 0;
-  uint32_t borrowed_zone_count_ = 0;
   uint64_t hole_count_ = 0;
   bool should_fill_holes_ = false;
   bool is_backing_exhausted_ = false;
