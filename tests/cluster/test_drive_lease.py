@@ -7,6 +7,7 @@ import pytest
 
 from drive_support import list_drive_states
 from harness.filtered_drive import FilteredDrive
+from harness.known_issue import expect_defect, known_issue
 from harness.machine import wait_until
 from harness.media import attach_loop_device
 from operations_support import edit_config
@@ -17,7 +18,7 @@ OWNER_OFFSET = 2 * BLOCK_SIZE
 REQUEST_OFFSET = 5 * BLOCK_SIZE
 # For nbdkit's eval plugin, which passes the size as $3 and the offset as $4.
 READ_SCRIPT = """
-if [ -e {faults}/unreadable-$4 ]; then echo EIO >&2; exit 1; fi
+if [ -e {faults}/unreadable-$4 ] || [ -e {faults}/defective-$4 ]; then echo EIO >&2; exit 1; fi
 if [ -e {faults}/slow ]; then sleep 0.3; echo $4 >> {faults}/slow; fi
 dd if={image} skip=$4 count=$3 bs=1M iflag=skip_bytes,count_bytes status=none
 """
@@ -80,6 +81,28 @@ def test_unreadable_lease_sector_is_rewritten(start_cluster, offset_bytes):
         wait_until(lambda: not fault_path.exists(), "a write to the sector", 30)
         fill_volume(cluster, "data", BLOCK_SIZE)
         assert list_drive_states(cluster, TARGET) == ["up"]
+
+
+@known_issue("a rebooted target refuses a drive whose sector for lease requests stays unreadable")
+def test_drive_with_a_defective_lease_sector_opens_after_a_reboot(start_cluster):
+    cluster = start_cluster(targets=2, drive_size="256M", groups_per_volume=1)
+    with inject_read_faults(cluster) as fault_directory:
+        cluster.kill(TARGET)
+        wait_until(lambda: cluster.get_status()["problems"], "the end of the target")
+        (fault_directory / f"defective-{REQUEST_OFFSET}").touch()
+        runtime_directory = cluster.work_directory / "next-boot"
+        runtime_directory.mkdir()
+        config_path = cluster.directory / TARGET / "config.toml"
+        command = [cluster.binary_path, "target", "run", "--config", config_path]
+        process = cluster.spawn("rebooted", ["env", f"RUNTIME_DIRECTORY={runtime_directory}", *command])
+        refusal = "cannot determine whether another target"
+        wait_until(
+            lambda: refusal in process.stderr_path.read_text() or not cluster.get_status()["problems"],
+            "the result of the open",
+            30,
+        )
+        with expect_defect():
+            assert refusal not in process.stderr_path.read_text()
 
 
 def test_second_process_of_a_target_with_other_host_locks_is_refused(start_cluster, exit_stack):
