@@ -43,3 +43,11 @@ a load average above 150. None had an error or a fence.
 So the stall follows the available CPU, and curing it is speed work. Encryption adds no manager traffic while the CPU suffices. The 48 bytes per
 write of the full run did not repeat here. Reports are sent per second and the load is a closed loop, so fewer writes would raise that
 quotient, but that remains an inference.
+
+## The quotient at full size
+
+Three full runs added 0.99, 0.87 and 1.10 MB/s of manager traffic at 20,700, 21,800 and 33,300 writes per second, which is 48, 40 and 33 bytes per write.
+So the added traffic is nearly constant, and the goal is missed when the machine completes fewer writes.
+
+**Wrong guess.** A report had one count for each latency bucket between its fastest and slowest request, which seemed to explain the excess. It now lists
+the samples of such a histogram (`LoadMeterTest.ReportOfFewRequestsDoesNotGrowWithTheirLatencyRange`). The third run has that change, and sent no less.
