@@ -14,7 +14,7 @@ import socket
 import sys
 import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 from clients import AttachError, attach_volume, fence_node
 from queues import SECTOR_SIZE
@@ -184,7 +184,15 @@ class Recorder:
                 self.record.append_event("reservation", start, **self.identity)
             queues = [attachment.open_queue() for _ in range(options.threads)]
             with ThreadPoolExecutor(options.threads) as executor:
-                list(executor.map(self.run_worker, itertools.repeat(attachment), queues, itertools.count()))
+                workers = [
+                    executor.submit(self.run_worker, attachment, queue, index)
+                    for index, queue in enumerate(queues)
+                ]
+                # Python runs no handler for a signal that arrives just before a wait, until that wait ends.
+                while wait(workers, TICK_SECONDS).not_done:
+                    pass
+            for worker in workers:
+                worker.result()
             return True
         finally:
             start = time.time()
