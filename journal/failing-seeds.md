@@ -208,3 +208,10 @@ A seed replays only at its commit. The suffix D stands for `--destroy-data`.
 | 9100019798D | 80189ac | R8 | Product bug. A returning mirror lost its intact block after a lower resend. | [fixed](damaged-half-write-and-returning-mirror.md) |
 | 9100070082D | 80189ac | G2 | Mistake of the simulator. Its operator confirmed a drive whose last commit was zeroed with its watermark, after both mirrors were destroyed, which is documented to return old data. It had credited the witness of later log damage, which the target had rewritten. | oracle fixed; passes with it |
 | 9100113273D | 80189ac | continuity | Mistake of the simulator. Overlapping writes were in flight when a serving epoch marked their block as lost. The oracle expected that only of a merge or salvage. | oracle fixed; passes with it |
+| 9400048310 | ea3c42b | G4 | A salvage after a forced recovery marked a block as lost that the oracle expects. | not traced |
+| 9500027620D | ea3c42b | G4 | A block has a lost mark that the oracle does not allow. | not traced |
+| 9400085798 | ea3c42b | G4 | A volume is missing after a forced recovery without a destroyed target and a failed drive. | not traced |
+| 9400044240 | ea3c42b | continuity | The fourth transmission of a write got `EIO` as an unsafe resend. | not traced |
+| 9600034408 | ea3c42b | healing | A group waits for a proof after repeated power losses. | not traced |
+| 9500009015D | ea3c42b | healing | A host lost its connection in a healthy cluster. | not traced |
+| 9600091263 | ea3c42b | G2 | The history search reached its limit without a result. | not traced |
