@@ -11,6 +11,7 @@ import pytest
 from drive_support import list_drive_states
 from harness.history import History
 from harness.machine import wait_until
+from operations_support import edit_config
 
 TARGET = "target-1"
 
@@ -120,3 +121,18 @@ def test_released_drive_returns_only_with_a_restart(cluster, is_rolled_back):
     )
     cluster.run("target", "restart", TARGET)
     wait_for_drive(cluster, path.name, "up")
+
+
+def test_reload_keeps_a_drive_whose_absolute_path_became_relative(start_cluster):
+    cluster = start_cluster(targets=2, drive_size="256M")
+    directory = cluster.directory / TARGET
+    cluster.kill(TARGET)
+    edit_config(directory / "config.toml", drives=[str(cluster.get_drive_path(TARGET))])
+    run_command = [cluster.binary_path, "target", "run", "--config", "config.toml"]
+    incarnation = cluster.get_target_status(TARGET)["incarnation"]
+    process = cluster.spawn(TARGET, ["env", "--chdir", directory, *run_command])
+    wait_until(lambda: cluster.get_target_status(TARGET)["incarnation"] != incarnation, "the target")
+    cluster.run("drive", "add", TARGET, cluster.get_drive_path(TARGET, 2), size="256M")
+    os.kill(process.pid, signal.SIGHUP)
+    wait_for_drive(cluster, "drive-2.img", "up")
+    assert list_drive_states(cluster, TARGET) == ["up", "up"]

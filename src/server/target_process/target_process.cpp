@@ -163,12 +163,14 @@ class TargetProcess {
       return;
     }
     spdlog::info("reloading `drives` from {}", config_path_);
-    // A command that edits the list can make a relative path absolute.
+    // A command that edits the list can make a relative path absolute, or the reverse.
     for (std::string& path : config->drive_paths) {
       for (const auto& [known_path, shard_index] : shard_indexes_) {
         std::error_code error;
-        const auto absolute_path = std::filesystem::absolute(known_path, error).lexically_normal();
-        if (!shard_indexes_.contains(path) && absolute_path == path) path = known_path;
+        if (!shard_indexes_.contains(path) &&
+            std::filesystem::absolute(path, error).lexically_normal() ==
+                std::filesystem::absolute(known_path, error).lexically_normal())
+          path = known_path;
       }
     }
     std::vector<std::vector<std::string>> shard_paths(config_.shard_count);

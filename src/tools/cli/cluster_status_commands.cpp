@@ -39,8 +39,12 @@ void add_local_target(const LocalProcess& process, Json& target) {
   target["host"] = config->listen_address.host;
   target["metrics_address"] = config->metrics_address;
   // The manager does not know the drives of a target that has not registered.
-  for (const std::string& path : config->drive_paths)
-    find_or_append(target["drives"], "path", path, {{"state", "unknown"}});
+  for (const std::string& path : config->drive_paths) {
+    // A target with a relative --config reports relative paths.
+    const std::string relative_path = std::filesystem::path(path).lexically_relative(process.directory);
+    if (std::ranges::none_of(target["drives"], [&](Json& drive) { return drive["path"] == relative_path; }))
+      find_or_append(target["drives"], "path", path, {{"state", "unknown"}});
+  }
 }
 
 // Adds what only this machine knows.
