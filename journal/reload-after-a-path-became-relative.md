@@ -10,7 +10,8 @@ not the reverse, so it took each drive for a new one and the old entry for a rem
 reported by a relative path.
 
 **Fix.** The reload compares the absolute forms of both paths, and the status recognizes the relative one. Symbolic links are not resolved, because a link can
-move to another device: a drive whose entry is changed to a link needs a restart.
+move to another device: a replacement often gets the device name of its predecessor and is listed by a link, and `drive remove` would then not find its entry.
+So a drive whose entry is changed to a link still needs a restart (`test_reload_keeps_a_drive_whose_path_became_a_link`, expected to fail).
 
 **Cost.** None.
 

@@ -10,6 +10,7 @@ import pytest
 
 from drive_support import list_drive_states
 from harness.history import History
+from harness.known_issue import expect_defect, known_issue
 from harness.machine import wait_until
 from operations_support import edit_config
 
@@ -136,3 +137,15 @@ def test_reload_keeps_a_drive_whose_absolute_path_became_relative(start_cluster)
     os.kill(process.pid, signal.SIGHUP)
     wait_for_drive(cluster, "drive-2.img", "up")
     assert list_drive_states(cluster, TARGET) == ["up", "up"]
+
+
+@known_issue("a reload takes a link to an open drive for another drive")
+def test_reload_keeps_a_drive_whose_path_became_a_link(start_cluster):
+    cluster = start_cluster(targets=2, drive_size="256M")
+    (cluster.directory / TARGET / "link.img").symlink_to(cluster.get_drive_path(TARGET))
+    cluster.run("drive", "add", TARGET, cluster.get_drive_path(TARGET, 2), size="256M")
+    reload_target(cluster, "drive-1.img", "link.img")
+    wait_for_drive(cluster, "drive-2.img", "up")
+    drive_states = list_drive_states(cluster, TARGET)
+    with expect_defect():
+        assert drive_states == ["up", "up"]
