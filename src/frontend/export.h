@@ -63,6 +63,8 @@ class Export {
   bool has_blocking_records() const {
     return has_refused_late_resend_ || writes_.get_abandoned_count() > WriteTable::kMaxAbandonedCount;
   }
+  bool has_refused_late_resend() const { return has_refused_late_resend_; }
+  void mark_late_resend_refused() { has_refused_late_resend_ = true; }
   WriteTable& get_write_table() { return writes_; }
   CancelledRequests& get_cancelled_requests() { return cancelled_requests_; }
   HeldRequests& get_held_requests() { return held_requests_; }

@@ -14,11 +14,11 @@ OLD_BLOCK, NEW_BLOCK = b"o" * BLOCK_SIZE, b"n" * BLOCK_SIZE
 
 
 class PipelinedNbdClient:
-    def __init__(self, socket_path, export_name="volume", reuses_cookie=False):
+    def __init__(self, socket_path, export_name="volume", reuses_cookie=False, connect=socket.socket.connect):
         self.cookies = itertools.repeat(1) if reuses_cookie else itertools.count(1)
         self.socket = socket.socket(socket.AF_UNIX)
         self.socket.settimeout(TIMEOUT_SECONDS)
-        self.socket.connect(str(socket_path))
+        connect(self.socket, str(socket_path))
         assert self.receive_bytes(18).startswith(b"NBDMAGIC")
         # FIXED_NEWSTYLE | NO_ZEROES, then NBD_OPT_EXPORT_NAME.
         self.socket.sendall(struct.pack(">I8sII", 3, b"IHAVEOPT", 1, len(export_name)) + export_name.encode())

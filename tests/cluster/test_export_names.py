@@ -1,8 +1,11 @@
 """Which later export an NBD client reaches when it reconnects by its old export name (rule F3)."""
 
 import contextlib
+import errno
 import shutil
 import socket
+import subprocess
+import sys
 
 import nbd
 import pytest
@@ -11,8 +14,8 @@ from frontend_support import Daemon, connect_nbd, make_fio_command, run_program
 from harness.known_issue import expect_defect, known_issue
 from harness.machine import TWINBLOCK, wait_until
 from operations_support import assert_refused
-from pipelined_nbd_support import PipelinedNbdClient
-from resend_support import start_nbd_server, start_proxy
+from pipelined_nbd_support import DISCONNECT, OLD_BLOCK, PipelinedNbdClient
+from resend_support import read_and_overwrite, start_nbd_server, start_proxy
 
 BLOCK = b"x" * 4096
 
@@ -190,3 +193,27 @@ def test_client_behind_an_unrecognized_proxy_reaches_no_later_writable_export(cl
     new_name = daemon.attach("volume")["nbd_export"]
     with expect_defect():
         assert new_name != "volume"
+
+
+def connect_in_child_process(connection, path):
+    """The daemon cannot identify the owner of `connection`, so its write records do not expire."""
+    program = f"import socket; socket.socket(fileno={connection.fileno()}).connect({path!r})"
+    subprocess.run([sys.executable, "-c", program], pass_fds=[connection.fileno()], check=True)
+
+
+@pytest.mark.parametrize("has_restart", [False, True])
+def test_new_attach_ends_the_refusals_of_a_record_that_does_not_expire(daemon, has_restart):
+    daemon.attach("volume")
+    client = PipelinedNbdClient(daemon.socket_path, connect=connect_in_child_process)
+    assert client.write_bytes(OLD_BLOCK) == 0
+    client.close()
+    client = read_and_overwrite(daemon)
+    assert client.write_bytes(OLD_BLOCK) == errno.EIO
+    client.send_request(DISCONNECT)
+    assert client.socket.recv(1) == b""
+    if has_restart:
+        daemon.run("daemon", "restart")
+    daemon.run("detach", "volume")
+    export_name = daemon.attach("volume")["nbd_export"]
+    assert PipelinedNbdClient(daemon.socket_path, export_name).write_bytes(OLD_BLOCK) == 0
+    assert_name_is_refused(daemon, "volume")

@@ -106,6 +106,7 @@ std::vector<pb::ExportRecord> ExportRegistry::get_records() const {
     record.set_failure(entry.get_failure());
     if (entry.exported != nullptr) {
       record.set_was_selected_as_default(entry.exported->was_selected_as_default());
+      record.set_has_refused_late_resend(entry.exported->has_refused_late_resend());
     }
     record.clear_device_index();
     if (entry.device != nullptr && entry.device->get_index())
@@ -189,6 +190,7 @@ Status ExportRegistry::create_export(Entry& entry, std::unique_ptr<Attachment>& 
     entry.exported->set_sector_size_bytes(entry.record.sector_size_bytes());
   entry.exported->set_failure_callback([this] { std::ignore = save_state_(); });
   if (entry.record.was_selected_as_default()) std::ignore = entry.exported->mark_selected_as_default();
+  if (entry.record.has_refused_late_resend()) entry.exported->mark_late_resend_refused();
   entry.exported->set_default_name_callbacks({save_state_});
   if (entry.record.nbd_export_name().empty() && entry.record.failure().empty() &&
       contains_frontend(entry.record.frontends(), pb::FRONTEND_NBD)) {

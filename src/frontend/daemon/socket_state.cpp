@@ -71,6 +71,7 @@ void remove_nbd_clients(const DaemonOptions& options, DaemonPlatform& platform, 
     record.clear_nbd_export_name();
     record.clear_nbd_client_loss();
     record.clear_was_selected_as_default();
+    record.clear_has_refused_late_resend();
     if (!options.has_control_socket) platform.remove_write_records(record);
   }
 }
