@@ -134,3 +134,11 @@ A proof needs two histories that no process can tell apart, and a reason why no 
 | SQLite | Its durability has had no power cut. |
 | Skips | Stall goals under 10 s need 16 cores and no sanitizer. Upgrade tests need the builds of the earlier releases, one restart test 24 GiB of memory, and one unit test root. One memory bound is skipped under sanitizers. |
 | Expected failures | Those with `is_strict=False` also pass if their bug does not show. |
+
+## Two checks of resends
+
+A model reviewed two later changes.
+
+- The simulator accepted a failed resend on a shared export after any attach request of another node, even a refused one. It now needs an attachment of that node in the metadata.
+- The independent check counted the dropped connections of other clients as disconnections of QEMU, and one discard as a new original at each disconnection.
+  It now counts only the daemon's crashes and restarts for QEMU, and each of its discards once.

@@ -57,6 +57,7 @@ class ResendScenario(RecordedCluster):
         self.client_names = collections.defaultdict(list)  # By volume.
         self.failed_export_recorders = {}
         self.resend_windows = []  # (start time, seconds of activity), in order.
+        self.drop_windows = []  # Those of drop_connections(), which leaves QEMU's connections open.
 
     def run_daemon_command(self, *arguments, **options):
         return self.cluster.run(*arguments, state_directory=self.state_directory, json=True, **options)
@@ -121,7 +122,7 @@ class ResendScenario(RecordedCluster):
         node_names = [name for names in self.client_names.values() for name in names if "qemu" not in name]
         for _ in range(40):
             pids = [self.recorders[name].pid for name in generator.sample(node_names, 3)]
-            self.resend_windows.append((time.time(), NEW_CONNECTION_WINDOW_SECONDS))
+            self.drop_windows.append((time.time(), NEW_CONNECTION_WINDOW_SECONDS))
             for signal_number in (signal.SIGSTOP, signal.SIGUSR1, signal.SIGCONT):
                 for pid in pids:
                     os.kill(pid, signal_number)
@@ -143,16 +144,16 @@ class ResendScenario(RecordedCluster):
         client.resume()
         self.start_daemon()
 
-    def is_in_resend_window(self, event, events):
-        start, seconds = max(window for window in self.resend_windows if window[0] <= event["end"])
+    def is_in_resend_window(self, event, events, windows):
+        start, seconds = max(window for window in windows if window[0] <= event["end"])
         times = sorted(other["start"] for other in events if start <= other["start"] <= event["start"])
         active_seconds = sum(min(later - earlier, 1) for earlier, later in zip(times, times[1:]))
         return len(times) <= WINDOW_REQUEST_COUNT or active_seconds <= seconds
 
-    def list_unconfirmed_discards(self, events, is_direct):
+    def list_unconfirmed_discards(self, events, windows, is_direct):
         """Returns (time, discard) for those among the last requests before each possible disconnection."""
         discards = []
-        for loss_time, _ in self.resend_windows:
+        for loss_time, _ in windows:
             earlier = [event for event in events if event["end"] < loss_time][-WINDOW_REQUEST_COUNT:]
             if is_direct:  # The daemon polls its socket.
                 earlier = [event for event in earlier if event["end"] > loss_time - 1]
@@ -166,7 +167,11 @@ class ResendScenario(RecordedCluster):
             events = [
                 event for event in self.read_complete_events(node_name) if event["kind"] in REQUEST_KINDS
             ]
-            originals = self.list_unconfirmed_discards(events, is_direct="qemu" not in node_name)
+            is_qemu = "qemu" in node_name
+            windows = self.resend_windows if is_qemu else self.drop_windows + self.resend_windows
+            originals = self.list_unconfirmed_discards(events, windows, is_direct=not is_qemu)
+            if is_qemu:  # A discard that precedes several disconnections is still one original.
+                originals = list({id(entry[1]): entry for entry in reversed(originals)}.values())
             errors = [event for event in events if event["status"] != "ok"]
             consumed_indexes = set()
             for error in errors:
@@ -177,7 +182,7 @@ class ResendScenario(RecordedCluster):
                 ]
                 assert error["kind"] == "discard" and indexes, f"failed without an original: {error}"
                 assert may_change_data(error, events), f"failed on a range of zeros: {error}"
-                if not self.is_in_resend_window(error, events):
+                if not self.is_in_resend_window(error, events, windows):
                     unused_indexes = set(indexes) - consumed_indexes
                     assert unused_indexes, f"failed more often than it has originals: {error}"
                     # A smaller original can explain more errors.

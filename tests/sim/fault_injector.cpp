@@ -2,6 +2,19 @@
 #include "sim/fault_injector.h"
 
 namespace twinblock::sim {
+namespace {
+
+void record_attached_nodes(const Cluster& cluster, RunContext& context) {
+  for (const auto& [name, volume] : cluster.volumes) {
+    const auto entry = cluster.metadata.content.find(fmt::format("volume/{}", volume.volume_id()));
+    pb::StoredVolume stored;
+    TWINBLOCK_CHECK(entry == cluster.metadata.content.end() || stored.ParseFromString(entry->second));
+    for (const pb::AttachmentRecord& record : stored.state().attachments())
+      context.attached_node_names[volume.volume_id()].insert(record.node_name());
+  }
+}
+
+}  // namespace
 
 FaultInjector::FaultInjector(RunContext& context, Cluster& cluster, std::deque<ClientMachine>& clients,
                              DamageLog& damage, LossOracle& oracle)
@@ -21,6 +34,7 @@ FaultInjector::FaultInjector(RunContext& context, Cluster& cluster, std::deque<C
     context_.fire_trigger(Trigger::kCommit);
     damage_.update_working_set();
     observe_metadata();
+    record_attached_nodes(cluster_, context_);
     clients_.front().get_reservations().record_committed_states(cluster_);
   };
 }

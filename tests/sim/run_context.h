@@ -72,7 +72,8 @@ class RunContext final : public SimulationHooks, public history::Recorder {
   Duration min_nvme_request_timeout{};
   std::function<void(const history::FenceEvent&)> fence_observer;
   std::map<std::pair<GroupId, VolumeId>, std::set<Epoch>> fence_repair_epochs;
-  std::map<std::string, std::set<const Process*>> attaching_processes;  // By volume name.
+  // By volume id: the nodes that have had an attachment in the metadata.
+  std::map<uint64_t, std::set<std::string>> attached_node_names;
   // Sees each data request other than a probe or settle, just before it is sent.
   std::function<void(const Process& source, const Process& destination)> request_observer;
 

@@ -105,8 +105,6 @@ void WireMonitor::observe_bytes(const Process& source, const Process& destinatio
     bytes = bytes.subspan(size_bytes);
     if (is_tracing && !message.has_ping())
       spdlog::trace("-> {} {}", destination.get_name(), message.ShortDebugString());
-    if (message.has_attach_request())
-      context_.attaching_processes[message.attach_request().volume_name()].insert(&source);
     observe_control_message(destination, message);
     resume_audit_.observe_control_message(is_manager(source) ? destination : source, message);
   }

@@ -74,10 +74,11 @@ bool AmbiguousWrites::was_read_and_overwritten(const Original& original, const H
   bool was_read = std::ranges::any_of(context_.get_attaches(), [&](const history::AttachEvent& attach) {
     return attach.volume_id == original.volume_id && attach.attachment_id != to_integer(host.get_id());
   });
-  // The history lacks an attach that is in progress or has failed.
-  was_read |= host.get_mode() == pb::ATTACHMENT_MODE_SHARED &&
-              std::ranges::any_of(context_.attaching_processes[host.get_volume_state().volume().name()],
-                                  [this](const Process* process) { return process != &daemon_process_; });
+  // The history lacks an attachment that the manager has committed, if its attach has not returned success.
+  was_read |=
+      host.get_mode() == pb::ATTACHMENT_MODE_SHARED &&
+      std::ranges::any_of(context_.attached_node_names[original.volume_id],
+                          [this](const std::string& name) { return name != daemon_process_.get_name(); });
   // A metadata recovery skips attachment ids, because it cannot tell which of them were issued.
   was_read |= context_.has_any_marked_since("manager_metadata_recovered", original.start_ns);
   // The export of the original may have been shared although its successor is not.
