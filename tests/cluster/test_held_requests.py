@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
 
 from frontend_support import HOST_NQN, Daemon
+from harness.known_issue import expect_defect, known_issue
 from harness.machine import wait_until
 from nvme_queue_support import connect_queues
 from pipelined_nbd_support import BLOCK_SIZE, FLUSH, MIB, NEW_BLOCK, READ, PipelinedNbdClient
@@ -65,3 +66,28 @@ def test_request_during_a_planned_restart_ends_within_its_timeout(start_cluster,
     assert 9 < nbd_seconds < MAX_STALL_SECONDS
     assert 9 < nvme_seconds < MAX_STALL_SECONDS
     assert large_error_numbers == [errno.EIO] * 2 and large_seconds < MAX_STALL_SECONDS
+
+
+@known_issue("a held request keeps 5 s of its timeout unless its group was unavailable for longer")
+def test_request_whose_group_fails_late_in_a_planned_restart_ends_within_its_timeout(start_cluster):
+    cluster = start_cluster(targets=5, groups_per_volume=1)
+    held_name, stalled_name, stalled_target_ids = create_volumes_on_disjoint_targets(cluster)
+    daemon = Daemon(cluster)
+    for name in (held_name, stalled_name):
+        daemon.attach(name)
+    held_client, stalled_client = (
+        PipelinedNbdClient(daemon.socket_path, name) for name in (held_name, stalled_name)
+    )
+    other_target_ids = set(cluster.list_process_ids("target")) - stalled_target_ids
+    cluster.pause(*stalled_target_ids)
+    with ThreadPoolExecutor() as executor:
+        restart = start_drain(executor, daemon, stalled_client)
+        write = executor.submit(measure_call, held_client.write_bytes, NEW_BLOCK)
+        time.sleep(6)  # The drain takes 10 s.
+        cluster.pause(*other_target_ids)
+        error_number, seconds = write.result()
+        cluster.resume(*stalled_target_ids, *other_target_ids)
+        restart.result()
+    assert error_number == errno.EIO
+    with expect_defect():
+        assert seconds < MAX_STALL_SECONDS

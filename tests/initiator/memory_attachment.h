@@ -25,6 +25,7 @@ class MemoryAttachment final : public Attachment {
     if (change_callback_) change_callback_();
   }
   void deny_writes() { state_.add_attachments()->set_attachment_id(to_integer(get_id())); }
+  void increment_attach_count() { state_.set_attach_count(state_.attach_count() + 1); }
   void fence() {
     is_fenced_ = true;
     change_callback_();

@@ -26,6 +26,22 @@ TEST_F(ClientTest, TimeoutNamesTheLockHolder) {
   }
 }
 
+// F2 is slower than a host with a timeout of 1 s, but faster than the default timeout.
+TEST_F(ClientTest, WriteBehindTheLockOfAStoppedNodeSucceedsAfterAManagerRestart) {
+  Client& holder = attach(pb::ATTACHMENT_MODE_SHARED);
+  Client& waiter = attach(pb::ATTACHMENT_MODE_SHARED);
+  const Bytes sector = make_bytes(1, kSectorSize);
+  for (const Target& target : targets_) fabric_.stall_connections(target.process, holder.process, 10s);
+  start_io(holder.volume->write(0, sector));
+  simulation_.run_for(20ms);
+  holder.process.pause();
+  const PendingStatus& status = start_io(waiter.volume->write(0, sector));
+  simulation_.run_for(1500ms);
+  ASSERT_FALSE(status.has_value());
+  restart_manager();
+  EXPECT_EQ(wait_for(status), ErrorCode::kOk);
+}
+
 TEST_F(ClientTest, TimeoutWithoutALockHolderNamesTheTarget) {
   Client& client = attach(pb::ATTACHMENT_MODE_SHARED, 200ms);
   const Target& target = get_replica_target(1);

@@ -316,6 +316,19 @@ TEST_F(ResendTest, WriteThatWasOnlyReadIsApplied) {
   expect_applied_write();
 }
 
+// A read-only node has its attachment before its attach returns, and its reads bypass this export.
+TEST_F(ResendTest, AttachOfAnotherNodeCountsAsARead) {
+  for (const bool has_other_node : {false, true}) {
+    replace_export(pb::ATTACHMENT_MODE_EXCLUSIVE);
+    reconnect();
+    write_bytes(*first, old_block);
+    write_bytes(*second, new_block);
+    reconnect();
+    if (has_other_node) volume->increment_attach_count();
+    has_other_node ? expect_refused_write() : expect_applied_write();
+  }
+}
+
 TEST_F(ResendTest, ClientThatWaitsForEachWriteCanRestoreEarlierData) {
   write_bytes(*first, old_block);
   read_block(*first);
@@ -569,6 +582,23 @@ TEST_F(ResendTest, AbortCoversALateResendOfAWriteWhoseDataNeverArrived) {
     second->session.set_peer_kind(PeerKind::kLinux);
     EXPECT_EQ(write_bytes(*second, make_random_bytes(kBlockSize)), ErrorCode::kOk);
   }
+}
+
+using KnownIssueOfUnreadCommands = ResendTest;
+
+TEST_F(KnownIssueOfUnreadCommands, AbortFailsNoWriteOfAClientThatConnectsAfterTheResendWindow) {
+  replace_export(pb::ATTACHMENT_MODE_SHARED);
+  reconnect();
+  first->session.set_peer_kind(PeerKind::kNbdClient);
+  ExportRequest(first->session).record_unparsed_write(WriteRecord::Kind::kData);
+  ++volume->access_generation;
+  reconnect();
+  simulation.run_for(2 * Export::kMatchedRecordTimeout);
+  reconnect();
+  first->session.set_peer_kind(PeerKind::kNbdClient);
+  end_resend_window();
+  const ErrorCode result = write_bytes(*first, new_block);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(result, ErrorCode::kReservationConflict), "result");
 }
 
 TEST_F(ResendTest, UnalignedEqualWriteRewritesEachOfItsBlocks) {
