@@ -137,6 +137,31 @@ std::pair<Verdict, Anomaly> check_constraints(std::span<const TimedOperation> op
            result.blocked_operation}};
 }
 
+// Operations that waited for the end of an outage all overlap, but took effect just before their responses.
+// A later invocation only adds constraints, so an order for shorter intervals is valid for `operations`.
+bool has_order_with_later_invocations(std::span<const TimedOperation> operations) {
+  const auto is_complete = [](const TimedOperation& timed) {
+    return !is_indeterminate(timed.operation->outcome) && timed.deadline_ns != kNever;
+  };
+  std::vector<TimedOperation> shortened(operations.begin(), operations.end());
+  int64_t max_duration_ns = 0;
+  for (const TimedOperation& timed : operations) {
+    if (is_complete(timed)) max_duration_ns = std::max(max_duration_ns, timed.deadline_ns - timed.invoke_ns);
+  }
+  while ((max_duration_ns /= 2) > 0) {
+    for (TimedOperation& timed : shortened) {
+      if (is_complete(timed))
+        timed.invoke_ns = std::max(timed.invoke_ns, timed.deadline_ns - max_duration_ns);
+    }
+    std::ranges::sort(shortened, {}, &TimedOperation::invoke_ns);
+    const SearchOptions options{.backtrack_limit = kQuickBacktrackLimits.back(),
+                                .tries_earliest_deadline_first = true};
+    const Verdict verdict = check_constraints(shortened, AmbiguousObservations::kInclude, options).first;
+    if (verdict != Verdict::kUndecided) return verdict == Verdict::kOk;
+  }
+  return false;
+}
+
 // The cost of a search depends heavily on its order, so several short ones precede the long one.
 std::pair<Verdict, Anomaly> decide_block(std::span<const TimedOperation> operations,
                                          const CheckOptions& options) {
@@ -149,6 +174,7 @@ std::pair<Verdict, Anomaly> decide_block(std::span<const TimedOperation> operati
   }
   auto relaxed = check_constraints(operations, AmbiguousObservations::kIgnore, {options.backtrack_limit});
   if (relaxed.first == Verdict::kViolation) return relaxed;
+  if (has_order_with_later_invocations(operations)) return {};
   return check_constraints(operations, AmbiguousObservations::kInclude, {options.backtrack_limit});
 }
 

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <random>
+
 namespace twinblock::history {
 namespace {
 
@@ -117,6 +119,30 @@ TEST_F(CheckerTest, DecidesManyPartialWritesThatWaitedForOneLock) {
   comparison.sector_mask = 1;
   comparison.outcome = Outcome::kMiscompare;
   EXPECT_EQ(get_verdict({.backtrack_limit = 1000}), Verdict::kOk);
+}
+
+TEST_F(CheckerTest, DecidesOperationsThatWaitedForTheEndOfAnOutage) {
+  constexpr int64_t kOutageEndNs = 1'000'000;
+  std::mt19937 generator(1);
+  BlockValue value{};
+  for (int64_t index = 1; index <= 100; ++index) {
+    const auto invoke_ns = static_cast<int64_t>(generator() % kOutageEndNs);
+    const int64_t response_ns = kOutageEndNs + 100 * index + static_cast<int64_t>(generator() % 300);
+    if (index % 3 == 0) {
+      add_read(invoke_ns, response_ns, value);
+      continue;
+    }
+    const uint64_t write_id = index % 3 == 1 ? index : kZeroValue;
+    Operation& write = add_write(invoke_ns, response_ns, write_id, static_cast<uint8_t>(generator() | 1));
+    if (write_id == kZeroValue) write.kind = OperationKind::kDiscard;
+    for (size_t sector = 0; sector < kSectorCount; ++sector) {
+      if (has_sector(write.sector_mask, sector)) value[sector] = write_id;
+    }
+  }
+  EXPECT_EQ(get_verdict({.backtrack_limit = 1000}), Verdict::kOk);
+  add_write(2 * kOutageEndNs, 2 * kOutageEndNs + 1, 1000);
+  add_read(3 * kOutageEndNs, 3 * kOutageEndNs + 1, value);
+  EXPECT_NE(get_verdict({.backtrack_limit = 1000}), Verdict::kOk);
 }
 
 TEST_F(CheckerTest, RejectsMiscompareThatNoWriteExplains) {
