@@ -211,7 +211,7 @@ A seed replays only at its commit. The suffix D stands for `--destroy-data`.
 | 9400048310 | ea3c42b | G4 | A salvage after a forced recovery marked a block as lost that the oracle expects. | not traced |
 | 9500027620D | ea3c42b | G4 | A block has a lost mark that the oracle does not allow. | not traced |
 | 9400085798 | ea3c42b | G4 | A volume is missing after a forced recovery without a destroyed target and a failed drive. | not traced |
-| 9400044240 | ea3c42b | continuity | Mistake of the simulator. The resend of an overwritten write got `EIO` after the manager had granted another node a read-only attachment, whose attach returned 50 ms later. The oracle counts such an attachment only for a shared export. | oracle unchanged; `AttachOfAnotherNodeCountsAsARead` |
+| 9400044240 | ea3c42b | continuity | Mistake of the simulator. The resend of an overwritten write got `EIO` after the manager had granted another node a read-only attachment, whose attach returned 50 ms later. The oracle counted such an attachment only for a shared export. | oracle fixed; passes with it; `AttachOfAnotherNodeCountsAsARead` |
 | 9600034408 | ea3c42b | healing | A group waits for a proof after repeated power losses. | not traced |
 | 9500009015D | ea3c42b | healing | Mistake of the simulator. A node lost power with a block lock, and F2 fenced it 7.7 s later, after an outage of the group. The health was `ok` meanwhile, so the service check ran, and an NVMe host reached its timeout of 1 s behind that lock. The run passes if the check waits. | oracle unchanged; `WriteBehindTheLockOfAStoppedNodeSucceedsAfterAManagerRestart` |
-| 9600091263 | ea3c42b | G2 | Limit of the history checker. The history is linearizable: a search with later invocations constructs an order. | traced |
+| 9600091263 | ea3c42b | G2 | Limit of the history checker. The history is linearizable: a search with later invocations constructs an order. | [fixed](undecided-history-after-an-outage.md) |

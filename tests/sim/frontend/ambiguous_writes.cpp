@@ -76,7 +76,6 @@ bool AmbiguousWrites::was_read_and_overwritten(const Original& original, const H
   });
   // The history lacks an attachment that the manager has committed, if its attach has not returned success.
   was_read |=
-      host.get_mode() == pb::ATTACHMENT_MODE_SHARED &&
       std::ranges::any_of(context_.attached_node_names[original.volume_id],
                           [this](const std::string& name) { return name != daemon_process_.get_name(); });
   // A metadata recovery skips attachment ids, because it cannot tell which of them were issued.
