@@ -25,4 +25,5 @@ The wait for a renewal and the write still counted as one IO, so a drive was hun
 ## Cost and limits
 
 One more durable write for each opening. From 1 s for each read, one read of the lease is always outstanding, and writes wait for
-renewals. On a device that runs one IO at a time, an IO that queues behind that read can still take over 3 s.
+renewals. On a device that runs one IO at a time, an IO that queues behind that read can still take over 3 s
+(`KnownIssueOfSlowDrives`). In a simulation that began at 1 s for each IO, where some writes took 13 s. A later report would only delay the failover, so the rule stays.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/checksum.h"
+#include "store/block_store.h"
 #include "store/medium_nonce.h"
 
 namespace twinblock {
@@ -14,6 +15,7 @@ constexpr Duration kLeaseDuration = 2s;
 constexpr Duration kTakeoverDelay = 3s;
 constexpr Duration kLockPollInterval = 10ms;
 constexpr Duration kSlotPollInterval = 100ms;
+constexpr int kMaxRenewalsPerWrite = 2;
 
 Status make_busy_error(std::string_view relation) {
   return make_error(ErrorCode::kAlreadyExists,
@@ -56,7 +58,8 @@ Task<Status> LeasedDrive::check_request() {
   co_return *request == nonce_ ? Status() : make_busy_error("a second path to");
 }
 
-Task<Status> LeasedDrive::acquire_lease(NoSpaceCallback on_no_space) {
+Task<Status> LeasedDrive::acquire_lease(std::string drive_uuid, NoSpaceCallback on_no_space) {
+  drive_uuid_ = std::move(drive_uuid);
   const Result<uint64_t> request = co_await read_nonce(*drive_, NonceSlot::kTakeoverRequest);
   const Result<uint64_t> owner = co_await read_nonce(*drive_, NonceSlot::kTarget);
   const auto is_locked = [this](const Result<uint64_t>& nonce) {
@@ -118,7 +121,9 @@ Task<Status> LeasedDrive::verify_ownership() {
   const bool may_have_request = !request.is_ok() || is_foreign(request);
   if (!is_request_erased() && owner.is_ok() && !is_foreign(owner)) {
     const Status status = co_await write_nonce(*drive_, NonceSlot::kTakeoverRequest, nonce_);
-    if (!status.is_ok() && may_have_request) co_return status;
+    // Not kNoSpace: the failure is permanent, and SpaceAwaitingDrive would repeat each write for ever.
+    if (!status.is_ok() && may_have_request)
+      co_return make_error(ErrorCode::kIoError, "cannot refuse a takeover of its medium: {}", status);
     owner = co_await read_nonce(*drive_, NonceSlot::kTarget);
   }
   if (!owner.is_ok() && may_have_request) {
@@ -126,8 +131,19 @@ Task<Status> LeasedDrive::verify_ownership() {
                          owner.get_status());
   }
   if (is_foreign(owner)) co_return Status(ErrorCode::kIoError, "another target has taken over its medium");
+  is_identity_unverified_ |= owner.is_ok() && *owner == 0;
+  if (is_identity_unverified_) TWINBLOCK_CO_RETURN_IF_ERROR(co_await verify_identity());
   if (!owner.is_ok() || *owner == 0) std::ignore = co_await write_nonce(*drive_, NonceSlot::kTarget, nonce_);
   co_return Status();
+}
+
+// A format erases the slots before it writes its superblock. Zeroed sectors alone must not fail the drive.
+Task<Status> LeasedDrive::verify_identity() {
+  const Result<DriveIdentity> identity = co_await read_drive_identity(*drive_);
+  is_identity_unverified_ = !identity.is_ok();
+  if (!identity.is_ok() || identity->drive_uuid == drive_uuid_) co_return Status();
+  co_return make_error(ErrorCode::kIoError, "its medium has been formatted as drive {}",
+                       identity->drive_uuid);
 }
 
 Task<> LeasedDrive::renew_lease(TimePoint required_time) {
@@ -147,6 +163,16 @@ Task<> LeasedDrive::renew_periodically() {
     const Duration renewal_time = environment_.get_time() - start_time;
     const Duration delay = std::min(kRenewalInterval, kLeaseDuration - 2 * renewal_time);
     if (delay > Duration::zero()) co_await sleep_for(environment_, delay);
+  }
+}
+
+// A takeover can complete while a renewal stalls, so such a renewal is repeated. That happens only once, or a
+// drive whose reads are always that slow would accept no write.
+Task<> LeasedDrive::wait_for_lease() {
+  for (int renewal_count = 0; renewal_count < kMaxRenewalsPerWrite; ++renewal_count) {
+    last_required_time_ = environment_.get_time();
+    co_await renew_lease(last_required_time_);
+    if (environment_.get_time() < lease_end_time_ - kLeaseDuration + kTakeoverDelay) break;
   }
 }
 

@@ -21,7 +21,7 @@ class LeasedDrive final : public WriteFilteringDrive {
   ~LeasedDrive() override { host_locks_.set_lock(nonce_, false); }
 
   // Fails with kAlreadyExists if another process uses the medium. Precondition: the drive is formatted.
-  Task<Status> acquire_lease(NoSpaceCallback on_no_space);
+  Task<Status> acquire_lease(std::string drive_uuid, NoSpaceCallback on_no_space);
   // Counts the renewals for which a write has waited.
   uint64_t get_awaited_renewal_count() const { return awaited_renewal_count_; }
   // Empty if the drive has refused its write.
@@ -46,10 +46,7 @@ class LeasedDrive final : public WriteFilteringDrive {
  private:
   template <typename StartIo>
   Task<Status> run_with_lease(StartIo start_io) {
-    if (const TimePoint now = environment_.get_time(); now >= lease_end_time_) {
-      last_required_time_ = now;
-      co_await renew_lease(now);
-    }
+    if (environment_.get_time() >= lease_end_time_) co_await wait_for_lease();
     TWINBLOCK_CO_RETURN_IF_ERROR(failure_);
     co_return co_await start_io();
   }
@@ -58,15 +55,20 @@ class LeasedDrive final : public WriteFilteringDrive {
   Task<> wait_for_readable_slot();
   // Erases a takeover request by overwriting it with nonce_, and rewrites a slot that is unreadable.
   Task<Status> verify_ownership();
+  // Fails if the medium has the superblock of another drive.
+  Task<Status> verify_identity();
   // Afterwards the lease ends later than `required_time`, or the drive has failed.
   Task<> renew_lease(TimePoint required_time);
   Task<> renew_periodically();
+  Task<> wait_for_lease();
 
   Environment& environment_;
   std::unique_ptr<Drive> owned_drive_;
   HostLocks& host_locks_;
   const uint64_t nonce_;  // The upper half identifies the target, its host and its lock namespace.
+  std::string drive_uuid_;
   bool is_nonce_stored_ = false;
+  bool is_identity_unverified_ = false;  // The owner slot was erased, and no superblock has been read since.
   TimePoint lease_end_time_;
   TimePoint last_required_time_ = TimePoint::min();
   uint64_t awaited_renewal_count_ = 0;

@@ -48,7 +48,7 @@ Task<Result<const LeasedDrive*>> MediumClaims::claim_medium(Environment& environ
   }
   drive = std::make_unique<LeasedDrive>(environment, std::move(drive), host_locks_, target_name);
   auto& leased_drive = static_cast<LeasedDrive&>(*drive);
-  TWINBLOCK_CO_RETURN_IF_ERROR(co_await leased_drive.acquire_lease(std::move(on_no_space)));
+  TWINBLOCK_CO_RETURN_IF_ERROR(co_await leased_drive.acquire_lease(drive_uuid, std::move(on_no_space)));
   Claim claim{drive.get(), drive->get_path(), drive_uuid, leased_drive.get_stored_nonce()};
   const std::scoped_lock lock(mutex_);
   claimed_uuids_.insert(drive_uuid);

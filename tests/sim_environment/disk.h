@@ -18,6 +18,8 @@ namespace twinblock::sim {
 struct DiskFaults {
   Duration latency = 100us;  // Per operation, with jitter.
   Duration extra_read_latency{};
+  // If nonzero, reads, writes and syncs also queue for a device that takes this long for each.
+  Duration serial_service_time{};
   uint64_t bytes_per_second = 0;  // Of all writes together. 0 is unlimited.
   bool is_hung = false;           // No operation completes until this is cleared.
   bool is_full = false;           // Allocating, or writing to unallocated space, fails with kNoSpace.

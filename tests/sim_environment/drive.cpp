@@ -20,6 +20,7 @@ class SimulatedDrive final : public Drive {
 
   Task<Status> read(uint64_t offset_bytes, MutableByteSpan data) override {
     check_buffer(offset_bytes, data);
+    if (disk_->faults.serial_service_time > 0s) co_await wait_for_serial_device();
     co_await wait_for_device();
     if (disk_->faults.extra_read_latency > 0s)
       co_await sleep_for(environment_, disk_->faults.extra_read_latency);
@@ -54,6 +55,7 @@ class SimulatedDrive final : public Drive {
   Task<Status> sync() override {
     const uint64_t last_sequence = disk_->write_sequence_;
     const std::set<uint64_t> incomplete_sequences = incomplete_sequences_;
+    if (disk_->faults.serial_service_time > 0s) co_await wait_for_serial_device();
     co_await wait_for_device();
     co_await wait_for_device();
     ++disk_->statistics.sync_count;
@@ -108,6 +110,11 @@ class SimulatedDrive final : public Drive {
     while (disk_->faults.is_hung) co_await sleep_for(environment_, disk_->random_.add_jitter(100ms));
   }
 
+  Task<> wait_for_serial_device() {
+    busy_until_ = std::max(busy_until_, environment_.get_time()) + disk_->faults.serial_service_time;
+    co_await sleep_until(environment_, busy_until_);
+  }
+
   Task<> wait_for_bandwidth(std::span<const DriveWrite> writes) {
     busy_until_ = std::max(busy_until_, environment_.get_time());
     for (const DriveWrite& write : writes)
@@ -117,6 +124,7 @@ class SimulatedDrive final : public Drive {
 
   Task<Status> execute_writes(std::span<const DriveWrite> writes, uint32_t& failure_count) {
     for (const DriveWrite& write : writes) check_buffer(write.offset_bytes, write.data);
+    if (disk_->faults.serial_service_time > 0s) co_await wait_for_serial_device();
     if (disk_->faults.bytes_per_second != 0) co_await wait_for_bandwidth(writes);
     co_await wait_for_device();
     ++disk_->statistics.write_count;

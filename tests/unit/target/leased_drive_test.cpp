@@ -1,9 +1,13 @@
+#include <gtest/gtest-spi.h>
+
 #include "store/medium_nonce.h"
 #include "target/medium_claims.h"
 #include "unit/target/target_fixture.h"
 
 namespace twinblock::test {
 namespace {
+
+constexpr const char* kDriveUuid = "drive-1";
 
 // As seen from another host.
 class NoHostLocks final : public HostLocks {
@@ -16,8 +20,34 @@ class NoHostLocks final : public HostLocks {
 class LeasedDriveTest : public testing::Test {
  protected:
   LeasedDriveTest() {
-    EXPECT_TRUE(simulation.run_task(owner.acquire_lease({})).is_ok());
+    format_medium(kDriveUuid);
+    EXPECT_TRUE(simulation.run_task(owner.acquire_lease(kDriveUuid, {})).is_ok());
     simulation.run_for(100ms);
+  }
+  void format_medium(const std::string& drive_uuid) {
+    const std::unique_ptr<Drive> drive = disk->open(second_process);
+    EXPECT_TRUE(simulation.run_task(format_drive(second_process, *drive, {drive_uuid, "cluster-1"}, {}, true))
+                    .is_ok());
+  }
+  void zero_blocks(uint32_t first_block, uint32_t block_count) {
+    disk->write_bytes(uint64_t{first_block} * kBlockSize, std::vector<std::byte>(block_count * kBlockSize));
+  }
+  Task<> store_write_result(Drive& drive) {
+    write_status = co_await write_nonce(drive, NonceSlot::kFormatCommand, 1);
+  }
+  void start_write(Drive& drive) { owner_tasks.spawn(store_write_result(drive)); }
+  Status wait_for_write() {
+    simulation.run_until([&] { return write_status.has_value(); }, 60s);
+    return write_status.value_or(Status(ErrorCode::kTimeout, "the write has not completed"));
+  }
+  // Returns whether the owner's write changes the medium after a takeover during a pause of the owner.
+  bool is_written_after_takeover() {
+    first_process.pause();
+    EXPECT_TRUE(simulation.run_task(contender.acquire_lease(kDriveUuid, {})).is_ok());
+    EXPECT_TRUE(simulation.run_task(write_nonce(contender, NonceSlot::kFormatCommand, 2)).is_ok());
+    first_process.resume();
+    EXPECT_NE(wait_for_write().get_code(), ErrorCode::kTimeout);
+    return *simulation.run_task(read_nonce(contender, NonceSlot::kFormatCommand)) != 2;
   }
   void make_slots_unreadable() {
     for (const NonceSlot slot : {NonceSlot::kTarget, NonceSlot::kTakeoverRequest})
@@ -34,17 +64,20 @@ class LeasedDriveTest : public testing::Test {
   NoHostLocks locks;
   LeasedDrive owner{first_process, disk->open(first_process), locks, "first"};
   LeasedDrive contender{second_process, disk->open(second_process), locks, "second"};
+  SpaceAwaitingDrive awaiting_owner{first_process, owner, [](const Status&) {}};
+  std::optional<Status> write_status;
+  TaskScope owner_tasks{first_process};
 };
 
 TEST_F(LeasedDriveTest, UnreadableSlotsAdmitNoSecondWriter) {
   make_slots_unreadable();
-  const bool is_acquired = simulation.run_task(contender.acquire_lease({})).is_ok();
+  const bool is_acquired = simulation.run_task(contender.acquire_lease(kDriveUuid, {})).is_ok();
   EXPECT_NE(is_acquired, can_write(owner));
 }
 
 TEST_F(LeasedDriveTest, UnreadableSlotsHideNoTakeover) {
   first_process.pause();
-  ASSERT_TRUE(simulation.run_task(contender.acquire_lease({})).is_ok());
+  ASSERT_TRUE(simulation.run_task(contender.acquire_lease(kDriveUuid, {})).is_ok());
   simulation.run_for(100ms);
   make_slots_unreadable();
   first_process.resume();
@@ -59,24 +92,111 @@ TEST_F(LeasedDriveTest, OwnerRewritesBothUnreadableSlots) {
   EXPECT_TRUE(can_write(owner));
 }
 
-TEST(SlowLeasedDrive, IsHungOnlyIfItCompletesNoIo) {
-  NoHostLocks locks;
-  MediumClaims claims(locks);
-  ScriptedCluster cluster(2);
-  ScriptedTarget& target = *cluster.targets[0];
-  target.options.medium_claims = &claims;
-  cluster.start_target(0);
-  cluster.activate_epoch({{0}, {1}});
-  const auto is_hung = [&] { return target.heartbeat.drives(0).health() == pb::DRIVE_HEALTH_HUNG; };
-  sim::DiskFaults& faults = target.disks[0]->faults;
-  faults.latency = 1900ms;
-  for (uint32_t block = 0; block < 10; ++block) {
-    cluster.get_client(0, kWriter).send(cluster.make_write(block, {1, 1}, 'a'));
-    ASSERT_FALSE(cluster.simulation.run_until(is_hung, 10s));
+TEST_F(LeasedDriveTest, WriteThatAwaitsAStalledRenewalNoticesATakeover) {
+  first_process.pause();
+  simulation.run_for(5s);
+  start_write(owner);
+  const uint64_t read_count = disk->statistics.read_count;
+  first_process.resume();
+  ASSERT_TRUE(simulation.run_until([&] { return disk->statistics.read_count > read_count; }, 1s));
+  EXPECT_FALSE(is_written_after_takeover());
+  EXPECT_EQ(wait_for_write().get_code(), ErrorCode::kIoError);
+}
+
+TEST_F(LeasedDriveTest, WriteCompletesIfEveryRenewalOutlastsATakeover) {
+  disk->faults.extra_read_latency = 4s;
+  simulation.run_for(10s);
+  start_write(owner);
+  EXPECT_TRUE(wait_for_write().is_ok());
+}
+
+TEST_F(LeasedDriveTest, PausedOwnerNoticesAFormat) {
+  first_process.pause();
+  ASSERT_TRUE(simulation.run_task(check_no_lease(second_process, *disk->open(second_process))).is_ok());
+  disk->erase_content();
+  format_medium("drive-2");
+  first_process.resume();
+  EXPECT_FALSE(can_write(owner));
+}
+
+TEST_F(LeasedDriveTest, OwnerNoticesAFormatThatItHasSeenUnfinished) {
+  disk->erase_content();
+  simulation.run_for(1s);
+  format_medium("drive-2");
+  simulation.run_for(1s);
+  EXPECT_FALSE(can_write(owner));
+}
+
+TEST_F(LeasedDriveTest, ZeroedSectorsAreNoFormat) {
+  for (const uint32_t first_block : {2, 0}) {
+    zero_blocks(first_block, 32);
+    simulation.run_for(5s);
+    EXPECT_TRUE(can_write(owner)) << first_block;
   }
+}
+
+TEST_F(LeasedDriveTest, NoSpaceForTheLeaseEndsAWrite) {
+  const uint64_t offset_bytes = uint64_t{to_integer(NonceSlot::kTakeoverRequest)} * kBlockSize;
+  // A hole refuses writes as a shared extent does.
+  ASSERT_TRUE(simulation.run_task(owner.deallocate(offset_bytes, kBlockSize)).is_ok());
+  disk->faults.is_full = true;
+  disk->make_unreadable(offset_bytes);
+  simulation.run_for(1s);
+  disk->faults.is_full = false;
+  start_write(awaiting_owner);
+  EXPECT_EQ(wait_for_write().get_code(), ErrorCode::kIoError);
+}
+
+using KnownIssueOfLeases = LeasedDriveTest;
+
+TEST_F(KnownIssueOfLeases, SubmittedWriteDoesNotFollowATakeover) {
+  disk->faults.latency = 10ms;
+  start_write(owner);
+  simulation.run_for(1ms);
+  const bool is_written = is_written_after_takeover();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_written), "is_written");
+}
+
+TEST_F(KnownIssueOfLeases, FormatDetectsAPausedOwner) {
+  first_process.pause();
+  const Status status = simulation.run_task(check_no_lease(second_process, *disk->open(second_process)));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status.get_code(), ErrorCode::kBusy), "kBusy");
+}
+
+class SlowLeasedDrive : public testing::Test {
+ protected:
+  SlowLeasedDrive() {
+    target.options.medium_claims = &claims;
+    cluster.start_target(0);
+    cluster.activate_epoch({{0}, {1}});
+  }
+  bool is_hung_after_write(uint32_t block, Duration timeout) {
+    cluster.get_client(0, kWriter).send(cluster.make_write(block, {1, 1}, 'a'));
+    return cluster.simulation.run_until(
+        [&] { return target.heartbeat.drives(0).health() == pb::DRIVE_HEALTH_HUNG; }, timeout);
+  }
+
+  NoHostLocks locks;
+  MediumClaims claims{locks};
+  ScriptedCluster cluster{2};
+  ScriptedTarget& target = *cluster.targets[0];
+  sim::DiskFaults& faults = target.disks[0]->faults;
+};
+
+TEST_F(SlowLeasedDrive, IsHungOnlyIfItCompletesNoIo) {
+  faults.latency = 1900ms;
+  for (uint32_t block = 0; block < 10; ++block) ASSERT_FALSE(is_hung_after_write(block, 10s));
   faults.is_hung = true;
-  cluster.get_client(0, kWriter).send(cluster.make_write(10, {1, 1}, 'a'));
-  EXPECT_TRUE(cluster.simulation.run_until(is_hung, 4s));
+  EXPECT_TRUE(is_hung_after_write(10, 4s));
+}
+
+using KnownIssueOfSlowDrives = SlowLeasedDrive;
+
+TEST_F(KnownIssueOfSlowDrives, SerialDeviceIsNotHung) {
+  faults.serial_service_time = 1600ms;
+  bool is_hung = false;
+  for (uint32_t block = 0; block < 10 && !is_hung; ++block) is_hung = is_hung_after_write(block, 10s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_hung), "is_hung");
 }
 
 }  // namespace
