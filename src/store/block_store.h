@@ -42,6 +42,8 @@ enum class WriteClass : uint8_t {
   kRepair,      // May use the reserve of a full drive.
   kBackground,  // Copy traffic: a small share of each commit batch (R6).
   kCatchUp,     // The copy traffic of a returned replica, which may use half of the reserve.
+  kFullMerge,   // Runs without data that a merge needs because no replica has space. May use twice the
+                // reserve.
 };
 
 constexpr bool is_copy_traffic(WriteClass write_class) {

@@ -88,6 +88,8 @@ bool SpaceBudget::has_discard_capacity(uint64_t block_count, WriteClass write_cl
   // share. Copies and repairs must fit where the original did.
   uint64_t reserve_count = repair_block_count_;
   if (write_class == WriteClass::kForeground) reserve_count /= block_count >= kStripeUnitBlockCount ? 2 : 4;
+  // Repairs may have used up the reserve, and a merging group admits no request that frees space.
+  if (write_class == WriteClass::kFullMerge) reserve_count *= 2;
   return get_used_block_count() <= capacity_block_count_ + reserve_count;
 }
 

@@ -141,7 +141,9 @@ Task<Status> ReplicaContext::store_runs(SegmentId segment, std::span<BlockRun> r
   const WriteClass copy_class =
       get_own_replica().complete_through_epoch() != 0 ? WriteClass::kCatchUp : WriteClass::kBackground;
   // A full drive must not keep its group unavailable, so a merge may use the reserve.
-  const WriteClass write_class = is_throttled() ? copy_class : WriteClass::kRepair;
+  const WriteClass merge_class =
+      are_mirrors_full && data.empty() ? WriteClass::kFullMerge : WriteClass::kRepair;
+  const WriteClass write_class = is_throttled() ? copy_class : merge_class;
   const auto outcome = co_await store.write(segment, runs, data, write_class);
   if (!outcome.is_ok()) co_return outcome.get_status();
   if (*outcome == WriteOutcome::kSuperseded) mark_coverage("copy_superseded");

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "unit/target/recovery/full_drive_fixture.h"
 
 namespace twinblock::test {
@@ -144,16 +146,22 @@ TEST_F(FullDriveMergeTest, BlocksThatAwaitSpaceDoNotDelayTheAcceptanceOfATornBlo
   EXPECT_EQ(read_block(0, kLastMissingBlock + 1), "unwritten");
 }
 
-// Each of targets 0 and 1 is full of settled blocks that the other lacks.
-class FullMirrorsMergeTest : public RecoveryTest {
+class SmallMirrorsTest : public RecoveryTest {
  protected:
-  FullMirrorsMergeTest() {
+  SmallMirrorsTest() {
     for (const int index : {0, 1}) {
       crash_target(index);
       targets[index]->disks[0] = simulation.create_disk(fmt::format("small-drive-{}", index), 4 << 20);
       start_target(index);
     }
     activate_epoch({{0}, {1}});
+  }
+};
+
+// Each of targets 0 and 1 is full of settled blocks that the other lacks.
+class FullMirrorsMergeTest : public SmallMirrorsTest {
+ protected:
+  FullMirrorsMergeTest() {
     for (const int index : {0, 1}) {
       for (uint32_t block = index * kFirstMissingBlock;; ++block) {
         const RawRequest request = make_write(block, take_version(), index == 0 ? 'a' : 'b');
@@ -179,6 +187,52 @@ TEST_F(FullMirrorsMergeTest, NeitherOmitsDataWhileAThirdReplicaHasSpace) {
   activate_epoch({{0}, {1}, {2}}, pb::GROUP_PHASE_MERGING);
   EXPECT_TRUE(wait_for_copy(2));
   EXPECT_FALSE(wait_for_copy(0, 3s) || wait_for_copy(1, 3s));
+}
+
+// Targets 0 and 1 are full of the same data, and each has discards of unwritten blocks that the other lacks.
+class FullMirrorsDiscardTest : public SmallMirrorsTest {
+ protected:
+  FullMirrorsDiscardTest() {
+    for (uint32_t block = 0; try_write({0, 1}, make_write(block, take_version(), 'a'));) ++block;
+  }
+  bool try_write(const std::vector<int>& target_indexes, const RawRequest& request) {
+    return std::ranges::all_of(target_indexes,
+                               [&](int index) { return call(index, request).header.code == ErrorCode::kOk; });
+  }
+  bool repair_next_discard(const std::vector<int>& target_indexes) {
+    RawRequest request = make_write(last_block += 2, take_version(), 0);
+    request.header.opcode = Opcode::kRepairWrite;
+    return try_write(target_indexes, request);
+  }
+
+  uint32_t last_block = kFirstMissingBlock;
+};
+
+TEST_F(FullMirrorsDiscardTest, BothStoreTheMissingDiscardsAfterRepairsHaveUsedTheReserve) {
+  ASSERT_TRUE(repair_next_discard({0}) && repair_next_discard({1}));
+  const std::vector<uint32_t> blocks{last_block - 2, last_block};
+  while (repair_next_discard({0, 1})) {
+  }
+  ASSERT_FALSE(repair_next_discard({0}) || repair_next_discard({1}));
+  ASSERT_NO_FATAL_FAILURE(merge_replicas({{0}, {1}}));
+  for (const int index : {0, 1}) {
+    EXPECT_THAT(read_blocks(index, blocks), testing::Each("zero"));
+    EXPECT_TRUE(
+        try_write({index}, make_write(0, make_version(make_token(Epoch{record.epoch()}, 1), 1), 'b')));
+    EXPECT_EQ(read_block(index, 0), "b");
+  }
+}
+
+using KnownIssueOfFullMirrors = FullMirrorsDiscardTest;
+
+TEST_F(KnownIssueOfFullMirrors, MergeCompletesIfAllDiscardsDiffer) {
+  for (const int index : {0, 1}) {
+    while (repair_next_discard({index})) {
+    }
+  }
+  activate_epoch({{0}, {1}}, pb::GROUP_PHASE_MERGING);
+  const bool is_merged = wait_for_copy(0, 20s) || wait_for_copy(1, 1s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_merged), "is_merged");
 }
 
 }  // namespace
