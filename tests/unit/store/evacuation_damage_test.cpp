@@ -117,6 +117,57 @@ TEST(KnownIssueOfEvacuation, MassCorruptionLeavesSpaceForOverwritesOnAFullDrive)
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_written), "is_written");
 }
 
+// A target opens a drive only after it has stored a record there.
+class RecurringCorruptionTest : public testing::Test, public StoreHarness {
+ public:
+  RecurringCorruptionTest() : StoreHarness(64 << 20) {}
+
+  void fill_drive(uint32_t fill_percent) {
+    const uint64_t max_count = store->get_statistics().capacity_bytes / kBlockSize * fill_percent / 100;
+    while (block_count < max_count && try_write({block_count, 1, version}).is_ok()) ++block_count;
+  }
+  // Overwrites may fail for lack of space.
+  void try_random_overwrites(uint32_t write_count) {
+    for (uint32_t index = 0; index < write_count; ++index) {
+      const auto block = static_cast<uint32_t>(random.draw_below(block_count - 1));
+      if (!try_write({block, 1, ++version}).is_ok() && index > 10) return;
+    }
+  }
+  // Corrupts another 4% of the blocks before each restart. Returns whether records fit after all of them.
+  bool can_store_records_after_restarts(uint32_t restart_count) {
+    simulation.run_for(5s);
+    for (uint32_t first_block = 0; first_block < restart_count; ++first_block) {
+      for (uint32_t block = first_block; block < block_count; block += 25) {
+        if (!read(block).data.empty()) disk->flip_bit(disk->statistics.last_read_offset_bytes);
+      }
+      try_random_overwrites(220);
+      restart();
+      for (int count = 0; count < 8; ++count) {
+        if (!simulation.run_task(store->put_record("key", std::string(200, 'x'))).is_ok()) return false;
+      }
+    }
+    return true;
+  }
+
+  Random random{1};
+  uint32_t block_count = 0;
+  uint64_t version = 10;
+};
+
+TEST_F(RecurringCorruptionTest, FullDriveKeepsLogSpaceForRecords) {
+  fill_drive(100);
+  EXPECT_TRUE(can_store_records_after_restarts(20));
+}
+
+using KnownIssueOfRecurringCorruption = RecurringCorruptionTest;
+
+TEST_F(KnownIssueOfRecurringCorruption, OverwrittenDriveKeepsLogSpaceForRecords) {
+  fill_drive(97);
+  try_random_overwrites(block_count);
+  const bool has_log_space = can_store_records_after_restarts(20);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_log_space), "has_log_space");
+}
+
 TEST_F(EvacuationDamageTest, UnreadableBlocksLeaveSpaceForOverwrites) {
   for (const uint64_t offset : damaged_offsets) disk->make_unreadable(offset);
   for (uint64_t version = 11; version < 15; ++version) ASSERT_TRUE(overwrite_intact_blocks(version).is_ok());
