@@ -14,6 +14,6 @@ program cannot be attached: without cgroup v2, or where `bpf` is forbidden. The 
 server, was rejected because it is permanent, and `fdisk` could not reload the table.
 
 **Tests.** `test_crash_during_a_partition_scan_leaves_no_blocked_device`, which kills the daemon or all processes of the unit, and
-`test_new_ublk_device_has_its_partitions`.
+`test_new_ublk_device_has_its_partitions`. `test_kill_during_a_partition_scan_without_bpf_leaves_no_blocked_device` is expected to fail.
 
 **Cost.** Each ublk attach includes one recovery of the device, and one more helper process.

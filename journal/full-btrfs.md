@@ -25,4 +25,5 @@ A reserve file was rejected, because overwrites of shared extents would use it u
 ## Cost and limits
 
 btrfs keeps no checksums for a `NOCOW` file; the store has its own. Another file leaves a quarter of its file system free, at most 1 GiB. A waiting drive
-serves no reads either, and a sync that fails for lack of space still fails the drive.
+serves no reads either, and a sync that fails for lack of space still fails the drive. Without any space the drive can store no epoch, so it cannot stay in its groups
+(`test_drive_with_a_reflink_is_not_hung_on_a_full_file_system`).

@@ -96,7 +96,8 @@ def test_reload_rotates_the_credential_and_keeps_the_devices(image, cluster, nod
     assert node.get_unit_property(NODE_UNIT, "NRestarts") == "0"
 
 
-def interrupt_partition_scan(cluster, node, killed_processes):
+def kill_during_partition_scan(cluster, node, killed_processes):
+    """Returns the devices of start_writers()."""
     devices = start_writers(cluster, node)
     cluster.run("volume", "update", cluster.create_volume("scanned"), bandwidth_limit="4K")
     node.start_job("attach", "twinblock attach scanned --frontend ublk")
@@ -112,7 +113,11 @@ def interrupt_partition_scan(cluster, node, killed_processes):
     cluster.run("volume", "update", "scanned", bandwidth_limit="0")
 
     node.wait_for_automatic_restart()
-    assert_writers_continue(node, devices)
+    return devices
+
+
+def interrupt_partition_scan(cluster, node, killed_processes):
+    assert_writers_continue(node, kill_during_partition_scan(cluster, node, killed_processes))
     # The interrupted export has a new device.
     device = wait_until(
         lambda: node.run_script("twinblock daemon status | awk '/^scanned .* ok / { print $NF }'"),
@@ -127,6 +132,25 @@ def test_crash_during_a_partition_scan_leaves_no_blocked_device(cluster, node, k
     interrupt_partition_scan(cluster, node, killed_processes)
     assert node.run_script("ls /sys/block | grep ublk") == "ublkb0"
     node.run_script("sync")
+
+
+@pytest.mark.extended
+@known_issue("without bpf, a kill of the daemon and its helper during a partition scan blocks the device")
+def test_kill_during_a_partition_scan_without_bpf_leaves_no_blocked_device(cluster, node):
+    node.run_script(
+        """
+        printf "[Service]\\nSystemCallFilter=~bpf\\nSystemCallErrorNumber=EPERM\\n" \\
+          >/etc/systemd/system/twinblock-.service.d/no-bpf.conf
+        systemctl daemon-reload
+        """
+    )
+    kill_during_partition_scan(cluster, node, "all")
+    assert "cannot defer the partition scan" in node.read_daemon_log()
+    node.start_job("sync", "sync")
+    node.run_script("for _ in $(seq 20); do [ -s sync.status ] || sleep 1; done")
+    is_synced = node.run_script("cat sync.status 2>/dev/null || true") == "0"
+    with expect_defect():
+        assert is_synced
 
 
 def start_slow_request(cluster, node, device):
