@@ -41,6 +41,7 @@ class EpochPlanner {
     *record_.mutable_recent_merge_sources() = group.get_active().recent_merge_sources();
     *record_.mutable_retained_merge_sources() = group.get_active().retained_merge_sources();
     record_.set_last_unlisted_merge_epoch(group.get_active().last_unlisted_merge_epoch());
+    inherit_outdated_pages(group, record_);
     record_.set_accepts_torn_blocks(group.stored->accepts_torn_blocks);
     if (record_.accepts_torn_blocks()) record_.set_last_salvage_epoch(record_.epoch());
     for (const uint64_t id : group.unrepaired_volume_ids) {

@@ -66,11 +66,27 @@ void mark_intact_merges(const Group& group, pb::GroupRecord& next) {
   }
 }
 
+void inherit_outdated_pages(const Group& group, pb::GroupRecord& next) {
+  const pb::GroupRecord& active = group.get_active();
+  for (const ReplicaAssignment& assignment : group.assignments) {
+    const uint32_t checksum = compute_drive_checksum(assignment.drive->get_uuid());
+    if (std::ranges::count(active.outdated_page_drive_checksums(), checksum) == 0) continue;
+    // Such a replica has replaced each suspect block, by a copy or by a final mark.
+    const bool has_served_intact = active.phase() == pb::GROUP_PHASE_SERVING &&
+                                   assignment.replica != nullptr && is_in_sync(*assignment.replica) &&
+                                   !assignment.replica->keeps_suspect_blocks() &&
+                                   !assignment.stored->is_damaged() &&
+                                   assignment.progress.activation_confirmed == group.get_active_epoch();
+    if (!has_served_intact) next.add_outdated_page_drive_checksums(checksum);
+  }
+}
+
 bool may_have_outdated_pages(const Group& group, const ReplicaAssignment& copy) {
+  const uint32_t checksum = compute_drive_checksum(copy.drive->get_uuid());
+  if (std::ranges::count(group.get_active().outdated_page_drive_checksums(), checksum) > 0) return true;
   return std::ranges::any_of(group.get_active().recent_merge_sources(), [&](const pb::MergeSource& source) {
-    return source.drive_checksum() == compute_drive_checksum(copy.drive->get_uuid()) &&
-           source.damaged_commit_sequence() != 0 && !source.has_current_pages() &&
-           !is_witnessed(*copy.drive, source.incarnation());
+    return source.drive_checksum() == checksum && source.damaged_commit_sequence() != 0 &&
+           !source.has_current_pages() && !is_witnessed(*copy.drive, source.incarnation());
   });
 }
 

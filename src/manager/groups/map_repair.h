@@ -17,6 +17,8 @@ bool may_all_lack_page(const Group& group);
 const ReplicaAssignment* find_damaged_last_copy(const Group& group);
 // Call before mark_damaged_sources(), which also attributes new damage to a drive's completed merges.
 void mark_intact_merges(const Group& group, pb::GroupRecord& next);
+// Copies the entries of outdated_page_drive_checksums whose replicas may still have such a page.
+void inherit_outdated_pages(const Group& group, pb::GroupRecord& next);
 // It has merged with a damaged map and without a witness, so its lost pages may predate acknowledged writes.
 bool may_have_outdated_pages(const Group& group, const ReplicaAssignment& copy);
 // That replica first. Empty while a drive that may prove a block is absent.

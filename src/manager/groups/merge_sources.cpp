@@ -49,6 +49,10 @@ void remove_oldest_merge_source(pb::GroupRecord& record) {
       dropped_epoch = retained.rbegin()->last_dropped_merge_epoch();
     (*retained.Add() = sources[0]).set_last_dropped_merge_epoch(dropped_epoch);
   }
+  // R10: later merges with a witness do not bring the pages up to date that this one has skipped.
+  if (!sources[0].has_current_pages() && sources[0].damaged_commit_sequence() != 0 &&
+      std::ranges::count(record.outdated_page_drive_checksums(), sources[0].drive_checksum()) == 0)
+    record.add_outdated_page_drive_checksums(sources[0].drive_checksum());
   record.set_last_unlisted_merge_epoch(sources[0].merge_epoch());
   sources.erase(sources.begin());
 }

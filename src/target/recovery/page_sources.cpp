@@ -40,6 +40,7 @@ Task<Result<std::vector<PageSource>>> find_page_sources(ReplicaContext& context,
 
 bool has_current_pages(const ReplicaContext& context) {
   const uint32_t drive_checksum = compute_drive_checksum(context.get_own_replica().drive_uuid());
+  if (std::ranges::count(context.group.outdated_page_drive_checksums(), drive_checksum) > 0) return false;
   return std::ranges::none_of(context.group.recent_merge_sources(), [&](const pb::MergeSource& source) {
     return source.drive_checksum() == drive_checksum && source.merge_epoch() < context.group.epoch() &&
            !source.has_current_pages();

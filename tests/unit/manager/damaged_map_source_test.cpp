@@ -1,4 +1,5 @@
 // A damaged map does not make a merge or salvage omit the writes of a syncing replica.
+#include "protocol/drive_checksum.h"
 #include "unit/manager/witness_fixture.h"
 
 namespace twinblock::manager {
@@ -53,6 +54,54 @@ TEST_F(DamagedMapSourceTest, SalvageAfterAnInterruptedMapRepairNeedsTheProofOfAn
   EXPECT_EQ(get_lasting_wait(), pb::WAIT_CAUSE_UNPROVEN_REPLICA);
   expect_admin("confirm_drives {}");
   EXPECT_EQ(get_lasting_wait(), pb::WAIT_CAUSE_NO_CURRENT_COPY);
+}
+
+// R10: `first` has merged with a damaged map and without a witness. Both then crash after its part of each
+// repeated merge, until the record has dropped that source.
+class DroppedMergeSourceTest : public WitnessTest {
+ protected:
+  void SetUp() override {
+    start_copies();
+    stop_replicas(&StubTarget::lose_power);
+    first->start();
+    second->start();
+    simulation.run_for(10s);
+    for (StubTarget* target : {first, second}) report_damage(*target);
+    simulation.run_for(3s);
+    expect_admin("confirm_drives {}");
+    first->completes_copies = true;
+    simulation.run_for(3s);
+    ASSERT_EQ(get_group().phase(), pb::GROUP_PHASE_MERGING);
+    ASSERT_TRUE(has_outdated_source());
+    for (int restart_count = 0; restart_count < 40; ++restart_count) {
+      stop_replicas(&StubTarget::crash);
+      first->start();
+      second->start();
+      simulation.run_for(10s);
+      ASSERT_EQ(get_group().phase(), pb::GROUP_PHASE_MERGING);
+    }
+    ASSERT_FALSE(has_outdated_source());
+  }
+  void report_damage(StubTarget& target) {
+    target.send_heartbeat(parse_message<pb::ShardHeartbeat>(
+        fmt::format("epoch_requests {{ group_id: 1 epoch: {} is_damaged: true }}", get_group().epoch())));
+  }
+  uint32_t get_drive_checksum() const { return compute_drive_checksum(first->drives[0].uuid); }
+  bool has_outdated_source() {
+    const pb::GroupRecord group = get_group();
+    return std::ranges::any_of(group.recent_merge_sources(), [this](const pb::MergeSource& source) {
+      return source.drive_checksum() == get_drive_checksum() && !source.has_current_pages();
+    });
+  }
+};
+
+TEST_F(DroppedMergeSourceTest, RecordListsTheDriveUntilItHasServedWithoutDamage) {
+  ASSERT_TRUE(complete_copies());
+  EXPECT_THAT(get_group().outdated_page_drive_checksums(), testing::Contains(get_drive_checksum()));
+  second->crash();
+  simulation.run_for(5s);
+  EXPECT_THAT(get_group().outdated_page_drive_checksums(),
+              testing::Not(testing::Contains(get_drive_checksum())));
 }
 
 }  // namespace

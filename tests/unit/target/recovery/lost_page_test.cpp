@@ -62,6 +62,28 @@ TEST_F(LostPageTest, AutomaticSalvageMakesItsUnprovenMarksFinal) {
   EXPECT_THAT(read_blocks(0, {0, 1000}), ElementsAre("lost", "b"));
 }
 
+TEST_F(RecoveryTest, PageStaysLostAfterTheRecordHasDroppedItsMerge) {
+  pb::ControlMessage message;
+  message.mutable_leadership()->set_term(1);
+  message.mutable_leadership()->set_feature_level(2);
+  targets[0]->channel->send(message);
+  simulation.run_for(1s);
+  fill_blocks({0, 1}, 1024, 'a');
+  damage_first_map_page(0);
+  activate_epoch({{0}, {2, 2}});
+  ASSERT_EQ(read_block(0, 0), "not ready");
+  activate_epoch({{.target_index = 0, .has_damaged_map = true, .is_unproven = true}, {2, 2}},
+                 pb::GROUP_PHASE_MERGING);
+  ASSERT_TRUE(wait_for_copy(0));
+  flip_first_map_page(0);
+  record.add_outdated_page_drive_checksums(compute_drive_checksum(record.replicas(0).drive_uuid()));
+  activate_epoch({{0}, {2, 2}});
+  volume.mutable_attachments()->DeleteSubrange(0, 2);
+  publish_volume();
+  simulation.run_for(60s);
+  EXPECT_THAT(read_blocks(0, {0, 1000}), ElementsAre("lost", "a"));
+}
+
 TEST_F(RecoveryTest, CrashDoesNotReviveAPageThatAMergeHasSkipped) {
   fill_blocks({0, 1}, 1024, 'a');
   damage_first_map_page(0);
