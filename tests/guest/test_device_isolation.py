@@ -78,10 +78,42 @@ def test_upgrade_keeps_a_shared_ublk_device_whose_volume_was_once_reserved(clust
     node.run_script(f"install /mnt/twinblock /run/bin/twinblock; twinblock daemon restart; {write_command}")
 
 
-def test_new_ublk_device_has_its_partitions(cluster, node):
-    server = cluster.serve(cluster.create_volume("volume"))
-    partition_entry = struct.pack("<4xB3xII", 0x83, 2048, 4096)
+def create_partitioned_volume(cluster, name, sector_count):
+    server = cluster.serve(cluster.create_volume(name))
+    partition_entry = struct.pack("<4xB3xII", 0x83, 2048, sector_count)
     connect_nbd(server.get_uri()).pwrite(bytes(446) + partition_entry + bytes(48) + b"\x55\xaa", 0)
     assert server.terminate() == 0
-    device = node.attach_device("volume", "ublk")
+    return name
+
+
+def test_new_ublk_device_has_its_partitions(cluster, node):
+    device = node.attach_device(create_partitioned_volume(cluster, "volume", 4096), "ublk")
     assert node.run_script(f"blockdev --getsz {device}p1") == "4096"
+
+
+@pytest.mark.parametrize("image", ["6.1", "6.12"], indirect=True)
+def test_reused_nbd_device_has_no_partition_of_its_previous_volume(cluster, node):
+    device = node.attach_device(create_partitioned_volume(cluster, "old", 4096), "nbd-device")
+    assert node.run_script(f"blockdev --rereadpt {device}; blockdev --getsz {device}p1") == "4096"
+    node.run_script("twinblock detach old")
+    backend_path = f"/sys/block/$(basename {device})/backend"
+    node.run_script(f"while [ -e {backend_path} ]; do sleep 0.1; done")
+    assert node.attach_device(create_partitioned_volume(cluster, "new", 8192), "nbd-device") == device
+    assert node.run_script(f"blockdev --getsz {device}p1") == "8192"
+
+
+def test_crash_during_the_attach_of_an_nbd_device_leaves_no_device_after_the_detach(cluster, node):
+    cluster.create_volume("volume")
+    node.run_script(
+        """
+        read daemon_pid <daemon.pid
+        twinblock attach volume --frontend nbd-device &
+        until [ -e /sys/block/nbd0/backend ]; do :; done
+        kill -KILL $daemon_pid
+        wait"""
+    )
+    node.start_daemon()
+    wait_until(lambda: "resumed volume" in node.read_daemon_log(), "the resumption")
+    assert node.run_script("ls /sys/block/nbd*/backend") == "/sys/block/nbd0/backend"
+    node.run_script("head -c 1 /dev/nbd0 >/dev/null; twinblock detach volume")
+    wait_until(lambda: not node.run_script("ls /sys/block/nbd*/backend 2>/dev/null || true"), "the removal")

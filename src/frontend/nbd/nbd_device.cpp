@@ -6,6 +6,7 @@
 #include <sys/socket.h>
 #include <sys/utsname.h>
 
+#include <filesystem>
 #include <fstream>
 
 #include "base/file_descriptor.h"
@@ -48,7 +49,10 @@ class NbdDevice final : public LinuxDevice {
  public:
   NbdDevice(UringEnvironment& environment, ConnectionSet& connections, uint64_t instance_id,
             std::optional<uint32_t> index)
-      : LinuxDevice(environment, instance_id, index), connections_(connections) {}
+      : LinuxDevice(environment, instance_id, index), connections_(connections) {
+    // The previous process may have died before it saved the index.
+    if (!has_own_identifier()) adopt_own_device();
+  }
   ~NbdDevice() override { stop_watching_connection(); }
 
   // NBD_ATTR_TIMEOUT stays unset. With it, the kernel would resend a slow request while it is in progress.
@@ -62,6 +66,7 @@ class NbdDevice final : public LinuxDevice {
     TWINBLOCK_CO_RETURN_IF_ERROR(co_await connect_socket(NBD_CMD_CONNECT, std::move(attributes), exported));
     watch_connection(exported);
     co_await shorten_request_timeout();
+    if (has_partitions()) co_await rescan_partitions();
     co_return {};
   }
 
@@ -233,6 +238,31 @@ class NbdDevice final : public LinuxDevice {
     std::string identifier;
     std::ifstream(fmt::format("/sys/block/{}/backend", get_name())) >> identifier;
     return index_ && identifier == get_identifier();
+  }
+
+  void adopt_own_device() {
+    std::error_code ignored_error;
+    for (const auto& device : std::filesystem::directory_iterator("/sys/block", ignored_error)) {
+      const std::string name = device.path().filename();
+      std::string identifier;
+      if (name.starts_with("nbd")) std::ifstream(device.path() / "backend") >> identifier;
+      if (identifier == get_identifier()) index_ = std::stoul(name.substr(3));
+    }
+  }
+
+  bool has_partitions() const {
+    std::error_code ignored_error;
+    return std::ranges::any_of(
+        std::filesystem::directory_iterator("/sys/block/" + get_name(), ignored_error),
+        [this](const auto& entry) { return entry.path().filename().string().starts_with(get_name() + 'p'); });
+  }
+
+  // Linux keeps the partitions of the previous volume until the whole device is opened, as udev would do.
+  Task<> rescan_partitions() {
+    pb::DeviceCall call;
+    call.set_direct_read_path(get_path());
+    const Status status = co_await call_device_helper(environment_, std::move(call));
+    if (!status.is_ok()) spdlog::warn("cannot update the partitions of {}: {}", get_path(), status);
   }
 
   NetlinkAttributes make_device_attributes() const {

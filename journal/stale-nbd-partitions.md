@@ -1,0 +1,14 @@
+# A reused NBD device had the partitions of its previous volume
+
+**Found by** a tester, which is a model.
+
+**Symptom.** On a node without udev, the first write to `/dev/nbd0p2` of a new `nbd-device` landed at the offset of the previous volume's partition, inside another one.
+
+**Cause.** Linux keeps the partitions of a disconnected NBD device, and reads the table again only when the whole device is opened. udev does that at once.
+
+**Fix.** If a new device has partitions, the daemon opens it before the attach returns. It does not open the others, whose attach thus needs no IO.
+
+**Test.** `test_reused_nbd_device_has_no_partition_of_its_previous_volume` in `tests/guest/test_device_isolation.py`.
+
+**Cost.** Such an attach waits for the reads of the table, and for their timeouts if the volume is unavailable. A crash of the daemon before that open fails the attach command,
+but leaves the old partitions on the resumed device.
