@@ -1,10 +1,14 @@
 """Direct libnbd clients that send no NBD_CMD_DISC fail no later write of a shared export (rule F5)."""
 
+import errno
+import socket
 import subprocess
+import sys
 
 import pytest
 
 from frontend_support import run_program
+from harness.known_issue import expect_defect, known_issue
 from pipelined_nbd_support import OLD_BLOCK
 from resend_support import read_and_overwrite
 
@@ -34,3 +38,34 @@ def test_write_of_an_exited_nbdsh_with_piped_commands_can_be_repeated(server, co
     )
     assert result.returncode == 0, result.stderr
     assert read_and_overwrite(server).write_bytes(OLD_BLOCK) == 0
+
+
+def repeat_write_of_exited_program(server, **streams):
+    """Returns the error number of the repeat."""
+    program = "import nbd, sys; h = nbd.NBD(); h.connect_uri(sys.argv[1]); h.pwrite(sys.argv[2].encode(), 0)"
+    subprocess.run([sys.executable, "-c", program, server.volume_uri, OLD_BLOCK], check=True, **streams)
+    return read_and_overwrite(server).write_bytes(OLD_BLOCK)
+
+
+def test_write_of_an_exited_program_that_logs_to_a_socket_can_be_repeated(server):
+    """systemd gives each service such an output."""
+    output, journal = socket.socketpair()
+    with output, journal:
+        assert (
+            repeat_write_of_exited_program(server, stdin=subprocess.DEVNULL, stdout=output, stderr=output)
+            == 0
+        )
+
+
+def test_write_of_an_exited_program_with_a_socket_as_input_may_be_resent(server):
+    """It may be a relay that inetd or socat has started."""
+    channel, peer = socket.socketpair()
+    with channel, peer:
+        assert repeat_write_of_exited_program(server, stdin=channel, stdout=channel) == errno.EIO
+
+
+@known_issue("a program that reads a pipe may be a relay, so its records outlast it on a shared export")
+def test_write_of_an_exited_program_with_piped_input_can_be_repeated(server):
+    error_number = repeat_write_of_exited_program(server, input=b"", capture_output=True)
+    with expect_defect():
+        assert error_number == 0
