@@ -2,6 +2,7 @@
 
 import pytest
 
+from harness.known_issue import expect_defect, known_issue
 from systemd_node import SystemdNode
 
 
@@ -35,3 +36,25 @@ def test_command_that_waits_for_a_limit_outlasts_the_default_timeout(cluster, st
     cluster.run("volume", "update", "volume", bandwidth_limit="64K")
     node.run_script(f"dd if=/dev/urandom of={device} bs=1M count=2 oflag=direct")
     assert "error recovery" not in node.run_script("dmesg")
+
+
+# Not strict: on a slow machine, the read may start only after the disconnect.
+@known_issue("Linux ends the commands of a controller that it deletes only at their timeout", is_strict=False)
+def test_read_ends_although_the_daemon_crashes_during_a_disconnect(cluster, start_nodes):
+    (node,) = start_nodes(1, SystemdNode)
+    node.start_daemon()
+    node.run_script("echo 8 >/sys/module/nvme_core/parameters/io_timeout")
+    device = node.attach_device(cluster.create_volume("volume"), "nvme-tcp")
+    node.run_script("udevadm settle")
+    cluster.run("volume", "update", "volume", bandwidth_limit="16K")
+    node.start_job("reader", f"dd if={device} of=/dev/null bs=1M count=8 iflag=direct")
+    node.run_script("sleep 2")
+    node.start_job("disconnect", "nvme disconnect-all")
+    node.run_script(
+        "until grep -q deleting /sys/class/nvme/nvme0/state || [ -s disconnect.status ]; do :; done"
+    )
+    node.signal_daemon("KILL")
+    node.run_script("for _ in $(seq 15); do [ -s reader.status ] || sleep 1; done")
+    status = node.run_script("cat reader.status 2>/dev/null || true")
+    with expect_defect():
+        assert status
