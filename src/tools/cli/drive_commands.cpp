@@ -398,6 +398,11 @@ Status remove_drive(const DriveOptions& options, const GlobalOptions& global) {
   return {};
 }
 
+bool is_refused(const pb::DriveStatus& drive) {
+  const std::optional<DriveState> state = parse_drive_state(drive.state());
+  return state == DriveState::kForeign || state == DriveState::kDuplicate || state == DriveState::kMoved;
+}
+
 // The new drive joins before the old one is drained, so the replicas have somewhere to go.
 Status replace_drive(const DriveOptions& options, const GlobalOptions& global) {
   auto session = AdminSession::open(global.cluster_path);
@@ -425,19 +430,26 @@ Status replace_drive(const DriveOptions& options, const GlobalOptions& global) {
   const bool is_repetition =
       (old_state == DriveState::kDraining || old_state == DriveState::kDrained || is_new_drive_unused) &&
       !check_unlisted(*target, new_path).is_ok();
+  const auto is_new_drive = [&](const pb::DriveStatus& drive) {
+    const std::optional<DriveState> state = parse_drive_state(drive.state());
+    return has_new_path(drive) && drive.uuid() != old_drive->drive.uuid() && state != DriveState::kDown &&
+           state != DriveState::kFailed && !is_refused(drive);
+  };
+  for (const pb::DriveStatus& drive : status->drives()) {
+    if (is_same_path || !has_new_path(drive) || !is_refused(drive)) continue;
+    return make_error(ErrorCode::kAlreadyExists,
+                      "{} is {}; remove it from `drives` in {}, reload {}, and repeat the command", new_path,
+                      drive.state(), target->path, options.target_name);
+  }
   if (is_same_path) {
-    TWINBLOCK_RETURN_IF_ERROR(format_path(target->config, new_path, options, global));
+    if (std::ranges::none_of(status->drives(), is_new_drive))
+      TWINBLOCK_RETURN_IF_ERROR(format_path(target->config, new_path, options, global));
   } else if (!is_repetition) {
     TWINBLOCK_RETURN_IF_ERROR(format_and_list_drive(target->path, new_path, options, global));
   }
   DriveOptions step = options;
   step.drive = old_drive->drive.uuid();
   TWINBLOCK_RETURN_IF_ERROR(apply_drive_list(**session, step));
-  const auto is_new_drive = [&](const pb::DriveStatus& drive) {
-    return has_new_path(drive) && drive.uuid() != step.drive &&
-           parse_drive_state(drive.state()) != DriveState::kDown &&
-           parse_drive_state(drive.state()) != DriveState::kFailed;
-  };
   TWINBLOCK_RETURN_IF_ERROR(wait_for_drive(**session, step, "has not opened " + new_path, is_new_drive));
   TWINBLOCK_RETURN_IF_ERROR(drain_replicas(**session, step));
   TWINBLOCK_RETURN_IF_ERROR(is_same_path ? wait_for_release(**session, step, step.drive)

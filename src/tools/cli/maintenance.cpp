@@ -192,8 +192,10 @@ Result<bool> is_drain_complete(const pb::ClusterStatus& status, const Maintenanc
   if (!target.is_ok() && has_outage(status)) return false;
   if (!target.is_ok()) return target.get_status();
   bool is_complete = true;
+  bool is_listed = options.drive.empty();
   for (const pb::DriveStatus& drive : target->drives()) {
     if (!options.drive.empty() && options.drive != drive.path() && options.drive != drive.uuid()) continue;
+    is_listed = true;
     const std::optional<DriveState> state = parse_drive_state(drive.state());
     if (state == DriveState::kUp && !has_outage(status)) {
       return make_error(
@@ -215,7 +217,23 @@ Result<bool> is_drain_complete(const pb::ClusterStatus& status, const Maintenanc
     }
     is_complete &= is_awaited_for_repair;
   }
-  return is_complete;
+  return is_complete && (is_listed || !has_outage(status));
+}
+
+// Replaces a path by its drive's UUID, because a restart of the target can change the path.
+Result<MaintenanceOptions> resolve_drive_path(AdminSession& session, MaintenanceOptions options) {
+  if (options.drive.empty()) return options;
+  const Result<pb::ClusterStatus> status = session.fetch_status();
+  if (!status.is_ok()) return status.get_status();
+  // The manager refuses an unknown target, and an unknown or ambiguous path.
+  const pb::TargetStatus* target = find_target_status(*status, options.target_name);
+  if (target == nullptr) return options;
+  const auto has_path = [&](const pb::DriveStatus& drive) {
+    return drive.path() == options.drive && !drive.uuid().empty();
+  };
+  if (std::ranges::count_if(target->drives(), has_path) == 1)
+    options.drive = std::ranges::find_if(target->drives(), has_path)->uuid();
+  return options;
 }
 
 }  // namespace
@@ -301,8 +319,10 @@ bool is_drive_needed(const pb::ClusterStatus& status, const pb::DriveStatus& dri
 }
 
 Status drain_replicas(AdminSession& session, const MaintenanceOptions& options) {
-  TWINBLOCK_RETURN_IF_ERROR(change_target(session, options, pb::TARGET_ACTION_DRAIN));
-  return wait_for_drain(session, options);
+  const Result<MaintenanceOptions> resolved = resolve_drive_path(session, options);
+  if (!resolved.is_ok()) return resolved.get_status();
+  TWINBLOCK_RETURN_IF_ERROR(change_target(session, *resolved, pb::TARGET_ACTION_DRAIN));
+  return wait_for_drain(session, *resolved);
 }
 
 Status wait_for_drain(AdminSession& session, const MaintenanceOptions& options) {

@@ -1,0 +1,11 @@
+# A drain by path reported success after the path had changed
+
+**Symptom.** A tester, which is a model, restarted a target with another path to a draining drive. `drive drain` printed "is drained" while five groups needed the drive.
+
+**Cause.** Each poll matched the path again, and no match counted as complete.
+
+**Fix.** The command replaces the path by the drive's UUID before it starts the drain. A drive that the status omits during an outage is not drained either.
+
+**Cost.** One more status request.
+
+**Test.** `test_drain_by_path_follows_its_drive_to_another_path`.

@@ -1,0 +1,76 @@
+"""Drive commands report only on the drive that they were given."""
+
+import os
+import signal
+
+from harness.machine import wait_until
+from maintenance_support import block_copies, get_config_path, start_with_one_group
+from operations_support import assert_refused, edit_config
+
+
+def get_drive_states(cluster, target_id):
+    return {drive["path"]: drive["state"] for drive in cluster.get_target_status(target_id)["drives"]}
+
+
+def wait_for_drive_state(cluster, target_id, path, state):
+    wait_until(lambda: get_drive_states(cluster, target_id).get(str(path)) == state, f"{path} to be {state}")
+
+
+def test_drain_by_path_follows_its_drive_to_another_path(start_cluster):
+    cluster, (target_id, mirror_id) = start_with_one_group(start_cluster)
+    old_path, new_path = (cluster.get_drive_path(target_id, number) for number in (1, 2))
+    for source_id in (target_id, mirror_id):
+        block_copies(cluster, source_id)
+    drain = cluster.spawn(
+        "drain", [cluster.binary_path, "drive", "drain", target_id, old_path, "--timeout", 15]
+    )
+    wait_for_drive_state(cluster, target_id, old_path, "draining")
+    cluster.kill(target_id)
+    old_path.rename(new_path)
+    edit_config(get_config_path(cluster, target_id), drives=[str(new_path)])
+    cluster.start()
+    wait_for_drive_state(cluster, target_id, new_path, "draining")
+    assert drain.wait() == 1
+
+
+def test_replacement_by_a_listed_foreign_drive_is_refused(start_cluster):
+    cluster = start_cluster(targets=3, drive_size="256M")
+    old_path, new_path = (cluster.get_drive_path("target-1", number) for number in (1, 2))
+    other_directory = cluster.work_directory / "other"
+    cluster.run("cluster", "up", other_directory, targets=2, drive_size="256M")
+    cluster.run("cluster", "down", other_directory)
+    (other_directory / "target-1/drive-1.img").rename(new_path)
+    edit_config(get_config_path(cluster, "target-1"), drives=[str(old_path), str(new_path)])
+    os.kill(cluster.get_pid("target-1"), signal.SIGHUP)
+    wait_for_drive_state(cluster, "target-1", new_path, "foreign")
+    result = cluster.run("drive", "replace", "target-1", old_path, new_path, force=True, check=False)
+    assert_refused(result, "is foreign")
+    assert get_drive_states(cluster, "target-1")[str(old_path)] == "up"
+    edit_config(get_config_path(cluster, "target-1"), drives=[str(old_path)])
+    os.kill(cluster.get_pid("target-1"), signal.SIGHUP)
+    wait_until(lambda: get_drive_states(cluster, "target-1").get(str(new_path)) != "foreign", "the release")
+    cluster.run("drive", "replace", "target-1", old_path, new_path, force=True)
+    assert get_drive_states(cluster, "target-1") == {str(new_path): "up"}
+
+
+def test_replacement_after_a_swap_can_be_repeated(start_cluster):
+    cluster = start_cluster(targets=3, drive_size="256M")
+    path = cluster.get_drive_path("target-1")
+    old_uuid = cluster.get_target_status("target-1")["drives"][0]["uuid"]
+    path.unlink()
+    command = ["drive", "replace", "target-1", old_uuid, path]
+    reload_command = f"kill -HUP {cluster.get_pid('target-1')}; false"
+    assert_refused(
+        cluster.run(*command, size="256M", reload_exec=reload_command, check=False), "command failed"
+    )
+    wait_until(
+        lambda: [
+            drive["state"]
+            for drive in cluster.get_target_status("target-1")["drives"]
+            if drive["uuid"] != old_uuid
+        ]
+        == ["up"],
+        "the new drive",
+    )
+    cluster.run(*command, size="256M")
+    assert old_uuid not in [drive["uuid"] for drive in cluster.get_target_status("target-1")["drives"]]
