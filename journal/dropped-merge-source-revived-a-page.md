@@ -6,5 +6,5 @@
 - **Cause:** Only that merge's entry in `recent_merge_sources` [forbade the page](outdated-page-restored-old-data.md). The later entries have a witness.
 - **Fix:** When the record drops such an entry, it lists the drive in `outdated_page_drive_checksums`. The drive stays there until an epoch is
   planned after one that it has served `in_sync` without suspect blocks, or until its replica is deleted.
-- **Tests:** `DroppedMergeSourceTest.RecordListsTheDriveUntilItHasServedWithoutDamage` and `RecoveryTest.PageStaysLostAfterTheRecordHasDroppedItsMerge`.
+- **Tests:** `DroppedMergeSourceTest.RecordListsTheDriveUntilItHasServedWithoutDamage` and `SkippedPageTest.PageStaysLostAfterTheRecordHasDroppedItsMerge`.
 - **Cost:** One optional field. While a drive is listed, transient faults of its pages are final. A manager of an earlier release drops the list.

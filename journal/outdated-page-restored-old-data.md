@@ -12,7 +12,7 @@ rule now guards the earlier reread of a page, before its blocks are marked. An a
 that no write has replaced them.
 
 A second tester found that a crash after the merge still revived the page, whose loss was only in memory. A merge with a damaged map now ends with a
-checkpoint (`RecoveryTest.CrashDoesNotReviveAPageThatAMergeHasSkipped`).
+checkpoint (`SkippedPageTest.CrashDoesNotReviveAPageThatAMergeHasSkipped`).
 
 **Test.** `test_pages_of_a_drive_from_an_image_restore_no_block` and `LostPageTest.AutomaticSalvageMakesItsUnprovenMarksFinal`. Only the tester's scripts cover the merge with a replacement.
 

@@ -39,7 +39,7 @@ std::vector<Segment*> BlockMap::list_segments(GroupId group_id, std::optional<Vo
 
 void BlockMap::apply_write(Segment& segment, HashedEntry extent, TimePoint time, bool is_overwrite) {
   extent.entry_kind = 0;
-  if (!torn_blocks_.is_empty()) [[unlikely]]
+  if (!torn_blocks_.is_empty() || torn_blocks_.has_dropped_blocks()) [[unlikely]]
     torn_blocks_.erase_replaced(segment.id, extent.to_run());
   if ((extent.flags & kRunLost) != 0) [[unlikely]]
     loss_hints_.insert(segment.id);
@@ -100,8 +100,7 @@ void BlockMap::apply_torn_block(const TornBlock& block) {
 }
 
 void BlockMap::apply_delete(const SegmentId& id) {
-  for (const TornBlock& block : torn_blocks_.list_blocks({id, 0, kMaxSegmentBlockCount}))
-    torn_blocks_.erase(block);
+  torn_blocks_.erase_segment(id);
   damage_marks_.erase_marks({id, 0, kMaxSegmentBlockCount});
   loss_hints_.erase(id);
   auto node = segments_.extract({id.group_id, id.volume_id, id.index});

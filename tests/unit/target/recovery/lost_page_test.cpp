@@ -10,11 +10,7 @@ using testing::ElementsAre;
 class LostPageTest : public RecoveryTest {
  protected:
   LostPageTest() {
-    pb::ControlMessage message;
-    message.mutable_leadership()->set_term(1);
-    message.mutable_leadership()->set_feature_level(2);
-    targets[0]->channel->send(message);
-    simulation.run_for(1s);
+    raise_feature_level(0);
     write({0, 1}, make_write(0, take_version(), 'a', 2));
     write({0, 1}, make_write(2, take_version(), 0));
     for (uint32_t block = 4; block < 1024; block += 64)
@@ -62,19 +58,22 @@ TEST_F(LostPageTest, AutomaticSalvageMakesItsUnprovenMarksFinal) {
   EXPECT_THAT(read_blocks(0, {0, 1000}), ElementsAre("lost", "b"));
 }
 
-TEST_F(RecoveryTest, PageStaysLostAfterTheRecordHasDroppedItsMerge) {
-  pb::ControlMessage message;
-  message.mutable_leadership()->set_term(1);
-  message.mutable_leadership()->set_feature_level(2);
-  targets[0]->channel->send(message);
-  simulation.run_for(1s);
-  fill_blocks({0, 1}, 1024, 'a');
-  damage_first_map_page(0);
-  activate_epoch({{0}, {2, 2}});
-  ASSERT_EQ(read_block(0, 0), "not ready");
-  activate_epoch({{.target_index = 0, .has_damaged_map = true, .is_unproven = true}, {2, 2}},
-                 pb::GROUP_PHASE_MERGING);
-  ASSERT_TRUE(wait_for_copy(0));
+class SkippedPageTest : public RecoveryTest {
+ protected:
+  void merge_with_damaged_page() {
+    fill_blocks({0, 1}, 1024, 'a');
+    damage_first_map_page(0);
+    activate_epoch({{0}, {2, 2}});
+    ASSERT_EQ(read_block(0, 0), "not ready");
+    activate_epoch({{.target_index = 0, .has_damaged_map = true, .is_unproven = true}, {2, 2}},
+                   pb::GROUP_PHASE_MERGING);
+    ASSERT_TRUE(wait_for_copy(0));
+  }
+};
+
+TEST_F(SkippedPageTest, PageStaysLostAfterTheRecordHasDroppedItsMerge) {
+  raise_feature_level(0);
+  merge_with_damaged_page();
   flip_first_map_page(0);
   record.add_outdated_page_drive_checksums(compute_drive_checksum(record.replicas(0).drive_uuid()));
   activate_epoch({{0}, {2, 2}});
@@ -84,14 +83,8 @@ TEST_F(RecoveryTest, PageStaysLostAfterTheRecordHasDroppedItsMerge) {
   EXPECT_THAT(read_blocks(0, {0, 1000}), ElementsAre("lost", "a"));
 }
 
-TEST_F(RecoveryTest, CrashDoesNotReviveAPageThatAMergeHasSkipped) {
-  fill_blocks({0, 1}, 1024, 'a');
-  damage_first_map_page(0);
-  activate_epoch({{0}, {2, 2}});
-  ASSERT_EQ(read_block(0, 0), "not ready");
-  activate_epoch({{.target_index = 0, .has_damaged_map = true, .is_unproven = true}, {2, 2}},
-                 pb::GROUP_PHASE_MERGING);
-  ASSERT_TRUE(wait_for_copy(0));
+TEST_F(SkippedPageTest, CrashDoesNotReviveAPageThatAMergeHasSkipped) {
+  merge_with_damaged_page();
   crash_target(0);
   flip_first_map_page(0);
   start_target(0);

@@ -18,6 +18,13 @@ class RecoveryTest : public testing::Test, public ScriptedCluster {
       write(target_indexes, make_write(block, take_version(), fill, kMaxDataBlockCount));
     }
   }
+  void raise_feature_level(int target_index) {
+    pb::ControlMessage message;
+    message.mutable_leadership()->set_term(1);
+    message.mutable_leadership()->set_feature_level(2);
+    targets[target_index]->channel->send(message);
+    simulation.run_for(1s);
+  }
   void copy_replica(int target_index) {
     permit_copy(target_index);
     ASSERT_TRUE(wait_for_copy(target_index));
