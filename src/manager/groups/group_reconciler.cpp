@@ -212,7 +212,7 @@ void GroupReconciler::visit_assignments(const Shard& shard, uint32_t group_id,
 }
 
 void GroupReconciler::handle_update_result(const Shard& shard, const pb::TargetUpdateResult& result) {
-  const auto confirm_epoch = [&](const pb::GroupEpoch& entry, Epoch AssignmentProgress::* field) {
+  const auto confirm_epoch = [&](const pb::GroupEpoch& entry, Epoch AssignmentProgress::*field) {
     visit_assignments(shard, entry.group_id(), [&](Group& group, ReplicaAssignment& assignment) {
       if (!concerns_drive(entry.drive_uuid(), assignment)) return;
       assignment.progress.*field = std::max(assignment.progress.*field, Epoch{entry.epoch()});
@@ -319,7 +319,7 @@ void GroupReconciler::reconcile(Group& group) {
   // A replica that has registered with this leader without proving the metadata stale knows no newer epoch,
   // but a restored one may have served in it.
   group.is_epoch_disputed =
-      group.is_epoch_disputed &&
+      group.is_epoch_disputed && !is_disputed_epoch_unused(group) &&
       std::ranges::any_of(group.assignments, [&](const ReplicaAssignment& assignment) {
         return assignment.replica != nullptr &&
                (!assignment.drive->has_been_reachable || assignment.stored->is_rolled_back() ||

@@ -147,6 +147,12 @@ pb::WaitCause get_missing_interval_proof(const Group& group, const ReplicaAssign
   return pb::WAIT_CAUSE_NONE;
 }
 
+bool may_be_restored_with_seal(const ReplicaAssignment& member) {
+  const uint64_t incarnation = member.replica->incarnation();
+  return incarnation != member.drive->stored->incarnation() && !is_confirmed(*member.drive, incarnation) &&
+         std::ranges::count(member.drive->counted_incarnations, incarnation) == 0;
+}
+
 bool can_add_member(const Group& group, const Drive& drive) {
   const auto& replicas = group.get_active().replicas();
   return replicas.size() < kMaxReplicaCount &&
@@ -220,10 +226,16 @@ bool may_hide_disputed_epoch(const Group& group, const ReplicaAssignment& member
     const auto install = assignment.drive->inactive_epochs.find(group.get_id());
     return install != assignment.drive->inactive_epochs.end() && install->second >= group.disputed_epoch;
   };
-  if (std::ranges::any_of(group.assignments, has_install)) return false;
-  const uint64_t incarnation = member.replica->incarnation();
-  return incarnation != member.drive->stored->incarnation() && !is_confirmed(*member.drive, incarnation) &&
-         std::ranges::count(member.drive->counted_incarnations, incarnation) == 0;
+  return std::ranges::none_of(group.assignments, has_install) && may_be_restored_with_seal(member);
+}
+
+bool is_disputed_epoch_unused(const Group& group) {
+  return std::ranges::any_of(group.assignments, [&](const ReplicaAssignment& member) {
+    if (!member.is_member() || !is_in_sync(*member.replica) || !member.drive->is_reachable()) return false;
+    const auto install = member.drive->inactive_epochs.find(group.get_id());
+    return install != member.drive->inactive_epochs.end() && install->second == group.disputed_epoch &&
+           !may_be_restored_with_seal(member) && !member.stored->is_rolled_back() && is_proven(group, member);
+  });
 }
 
 Trust get_trust(const Group& group, const ReplicaAssignment& assignment) {

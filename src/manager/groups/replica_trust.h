@@ -31,6 +31,10 @@ bool may_originals_serve(const ClusterState& state, const Group& group);
 // and its seal. Precondition: the active record names the assignment.
 bool may_hide_disputed_epoch(const Group& group, const ReplicaAssignment& member);
 
+// A proven in_sync replica has installed the disputed epoch and never activated it. That epoch has therefore
+// answered no IO (C1), and the node knows nothing that the drives do not show.
+bool is_disputed_epoch_unused(const Group& group);
+
 Trust get_trust(const Group& group, const ReplicaAssignment& assignment);
 // It has lost no commit of the last serving epoch: it stayed up, or a witness or an operator says so.
 bool is_proven(const Group& group, const ReplicaAssignment& assignment);

@@ -1,0 +1,96 @@
+// The metadata is lost just after an activation that no surviving replica has stored, and `second` is
+// destroyed.
+#include <gtest/gtest-spi.h>
+
+#include "unit/manager/recovery_fixture.h"
+
+namespace twinblock::manager {
+namespace {
+
+class UnactivatedEpochTest : public RecoveryFixture {
+ protected:
+  // `first` has the install of the last epoch, and a node knows the epoch `node_epoch_offset` after it.
+  void lose_activation(uint32_t node_epoch_offset) {
+    start(5);
+    const pb::GroupRecord record = get_group();
+    add_node("a").epochs[record.group_id()] = record.epoch() + 1 + node_epoch_offset;
+    crash_manager(0);
+    first->crash();
+    first->drives[0].replicas.at(record.group_id()).set_installed_epoch(record.epoch() + 1);
+  }
+  bool has_served_without_salvage() {
+    simulation.run_for(90s);
+    return get_status().health() != "unavailable" && get_group().last_salvage_epoch() == 0;
+  }
+};
+
+TEST_F(UnactivatedEpochTest, InstallOnAWitnessedReplicaExplainsTheEpochThatANodeKnows) {
+  lose_activation(0);
+  first->start();
+  force_recovery({second});
+  EXPECT_TRUE(has_served_without_salvage());
+}
+
+TEST_F(UnactivatedEpochTest, InstallDoesNotExplainALaterEpoch) {
+  lose_activation(1);
+  first->start();
+  force_recovery({second});
+  EXPECT_FALSE(has_served_without_salvage());
+}
+
+TEST_F(UnactivatedEpochTest, InstallOfALaterProposalDoesNotExplainAnEpoch) {
+  lose_activation(0);
+  pb::ReplicaReport& replica = first->drives[0].replicas.begin()->second;
+  replica.set_installed_epoch(replica.installed_epoch() + 1);
+  first->start();
+  force_recovery({second});
+  EXPECT_THAT(get_status().DebugString(), testing::HasSubstr("a node has seen a later epoch"));
+}
+
+TEST_F(UnactivatedEpochTest, InstallOnARebootedReplicaCountsOnlyAfterAConfirmation) {
+  lose_activation(0);
+  first->lose_power();
+  first->has_followed_leader = true;  // After its reboot, so M5 trusts its record.
+  first->start();
+  force_recovery({second});
+  EXPECT_FALSE(has_served_without_salvage());
+  EXPECT_THAT(get_status().DebugString(), testing::HasSubstr("a node has seen a later epoch"));
+  expect_admin("confirm_drives {}");
+  EXPECT_TRUE(has_served_without_salvage());
+}
+
+// The lost activation has promoted the successor of `first`.
+class LostPromotionTest : public UnactivatedEpochTest {
+ protected:
+  bool does_successor_serve(bool has_stored_activation) {
+    start(5);
+    first->crash();
+    simulation.run_for(3s);
+    const pb::GroupRecord record = get_group();
+    StubTarget& successor = get_replica_target(1);
+    successor.completes_copies = true;
+    simulation.run_for(10s);
+    EXPECT_THAT(describe_replicas(), testing::ElementsAre(second->name, successor.name));
+    crash_manager(0);
+    successor.crash();
+    if (!has_stored_activation)
+      *successor.drives[0].replicas.at(record.group_id()).mutable_active_record() = record;
+    start_targets({first, &successor});
+    force_recovery({second});
+    return has_served_without_salvage();
+  }
+};
+
+TEST_F(LostPromotionTest, SuccessorThatHasStoredItsPromotionServes) {
+  EXPECT_TRUE(does_successor_serve(true));
+}
+
+using KnownIssueOfLostPromotion = LostPromotionTest;
+
+TEST_F(KnownIssueOfLostPromotion, SuccessorThatHasFinishedItsCopyServes) {
+  const bool has_served = does_successor_serve(false);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_served), "has_served");
+}
+
+}  // namespace
+}  // namespace twinblock::manager
