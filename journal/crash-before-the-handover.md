@@ -8,5 +8,8 @@
   group before, because that one may have a damaged map.
 - **Tests:** `test_group_serves_from_the_evicted_replica_and_its_successor` and
   `test_group_serves_from_the_evicted_replica_after_a_leader_change`. `test_group_serves_from_the_evicted_replica_after_a_fence` is
-  expected to fail; no fix for it was tried.
-- **Cost:** If that salvage cannot prove a block, the returning mirror needs a witness or `cluster confirm-drives`.
+  expected to fail, as is `KnownIssueOfThreeCopyHandover` for a successor that has held the group; no fix for them was tried.
+- **Cost:** If that salvage cannot prove a block, the returning mirror needs a witness or `cluster confirm-drives`. Seed 9600034408 at b494ea7d
+  shows it (`KnownIssueOfSkippedHandover`): the evicted replica had an unsettled version from before a restart of all replicas, which counts as a fence.
+  Skipping the handover only after the evicted replica has listed its versions would avoid that. It was rejected, because a truncated or late list
+  would then stop groups that now serve.

@@ -1,4 +1,6 @@
 // C5: an attachment refuses replicas that have gone backwards, also when the manager cannot know.
+#include <gtest/gtest-spi.h>
+
 #include "manager/metadata.pb.h"
 #include "unit/client/client_fixture.h"
 
@@ -337,6 +339,31 @@ TEST_F(RollbackTest, EachAbsentAttachmentIsJudgedByTheFirstMergeThatItHasMissed)
   }
   EXPECT_EQ(get_read_result(early_reader), ErrorCode::kDataLoss);
   EXPECT_TRUE(read_bytes(successor, 0) == make_bytes(2));
+}
+
+using KnownIssueOfAbsentAttachments = RollbackTest;
+
+// The absences begin at different merges, whose sources together exceed those that the record retains.
+TEST_F(KnownIssueOfAbsentAttachments, FirstOfManyAcceptsIntactMirrors) {
+  ASSERT_EQ(write_bytes(attach(kExclusive), 0, make_bytes(1)), ErrorCode::kOk);
+  std::vector<Client*> readers;
+  for (int count = 0; count < 16; ++count) {
+    Client& reader = *readers.emplace_back(&attach(kReadOnly));
+    ASSERT_TRUE(read_bytes(reader, 0) == make_bytes(1));
+    reader.process.pause();
+    simulation_.run_for(3s);
+    for (int restart_count = 0; restart_count < 4; ++restart_count) {
+      restart_mirrors({});
+      wait_until_healthy();
+    }
+  }
+  for (Client* reader : readers) {
+    fabric_.reset_connections(reader->process, manager_process_);
+    reader->process.resume();
+  }
+  ASSERT_EQ(get_read_result(*readers[8]), ErrorCode::kOk);
+  const bool is_refused = get_read_result(*readers[0]) == ErrorCode::kDataLoss;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_refused), "is_refused");
 }
 
 // The record lists the running incarnation of mirror 1 as a damaged source of another merge.

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "unit/manager/manager_fixture.h"
 
 namespace twinblock::manager {
@@ -6,7 +8,10 @@ namespace {
 class SlowDriveTest : public MirrorFixture {
  protected:
   void SetUp() override {
-    start(6);
+    start_with_one_group(6, 1, copy_count);
+    set_copies_completing(false);
+    first = &get_replica_target(0);
+    second = &get_replica_target(1);
     for (const char* name : {"node-1", "node-2"}) ASSERT_TRUE(attach(add_node(name), "SHARED").is_ok());
   }
 
@@ -21,6 +26,8 @@ class SlowDriveTest : public MirrorFixture {
     }
     return std::ranges::count(get_group().replicas(), target.name, &pb::Replica::target_name) == 0;
   }
+
+  int copy_count = 2;
 };
 
 TEST_F(SlowDriveTest, SaturatedShardStays) {
@@ -64,6 +71,71 @@ TEST_F(SlowDriveTest, GroupWaitsIfMirrorFailsBeforeHandover) {
   simulation.run_for(30s);
   EXPECT_EQ(get_status().health(), "unavailable");
   EXPECT_EQ(get_group().phase(), pb::GROUP_PHASE_SERVING);
+}
+
+// R11: no handover completes.
+class SkippedHandoverTest : public SlowDriveTest {
+ protected:
+  void SetUp() override {
+    SlowDriveTest::SetUp();
+    for (StubTarget& target : targets) {
+      target.supports_fence_history = true;
+      target.register_again();
+    }
+    simulation.run_for(5s);
+  }
+  bool does_crash_start_salvage(StubTarget& mirror) {
+    mirror.crash();
+    simulation.run_for(30s);
+    return get_group().is_automatic_salvage();
+  }
+};
+
+TEST_F(SkippedHandoverTest, SalvageStartsWithABlankSuccessor) {
+  ASSERT_TRUE(report_slow_target(*first));
+  EXPECT_TRUE(does_crash_start_salvage(*second));
+}
+
+using KnownIssueOfSkippedHandover = SkippedHandoverTest;
+
+// Without the salvage, the mirror would merge with the successor, which has stayed up (E6).
+TEST_F(KnownIssueOfSkippedHandover, RebootedMirrorEndsASalvageThatCannotProveABlock) {
+  ASSERT_TRUE(report_slow_target(*first));
+  second->lose_power();
+  simulation.run_for(5s);
+  ASSERT_TRUE(get_group().is_automatic_salvage());
+  first->send_heartbeat(parse_message<pb::ShardHeartbeat>(fmt::format(
+      "copies {{ group_id: {} unprovable_epoch: {} }}", get_group().group_id(), get_group().epoch())));
+  second->start();
+  simulation.run_for(90s);
+  const pb::ClusterStatus status = get_status();
+  const bool needs_confirmation =
+      std::ranges::count(status.problems(), pb::WAIT_CAUSE_UNPROVEN_REPLICA, &pb::Problem::wait_cause) > 0;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(needs_confirmation), "needs_confirmation");
+}
+
+// `first` is evicted after the third replica has crashed.
+class ThreeCopyHandoverTest : public SkippedHandoverTest {
+ protected:
+  ThreeCopyHandoverTest() { copy_count = 3; }
+  bool does_salvage_start(bool does_third_replica_return) {
+    StubTarget& third = get_replica_target(2);
+    third.crash();
+    simulation.run_for(3s);
+    if (does_third_replica_return) third.start();
+    simulation.run_for(3s);
+    EXPECT_TRUE(report_slow_target(*first));
+    return does_crash_start_salvage(*second);
+  }
+};
+
+TEST_F(ThreeCopyHandoverTest, SalvageStartsWithABlankSuccessor) { EXPECT_TRUE(does_salvage_start(false)); }
+
+using KnownIssueOfThreeCopyHandover = ThreeCopyHandoverTest;
+
+TEST_F(KnownIssueOfThreeCopyHandover, SalvageStartsWithASuccessorThatHasHeldTheGroup) {
+  const bool has_salvage_started = does_salvage_start(true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_salvage_started), "has_salvage_started");
 }
 
 // `second` has returned to an automatic salvage whose successor is down.

@@ -64,6 +64,7 @@ class StubTarget final : private ManagerConnection::Handler {
   bool has_followed_leader = false;
 
   bool keeps_witnesses = true;  // Release 1.0.0 does not.
+  bool supports_fence_history = false;
   bool is_holding_updates = false;
   bool is_holding_votes = false;  // Together with is_holding_updates.
   bool is_holding_repairs = false;
