@@ -212,7 +212,7 @@ void GroupReconciler::visit_assignments(const Shard& shard, uint32_t group_id,
 }
 
 void GroupReconciler::handle_update_result(const Shard& shard, const pb::TargetUpdateResult& result) {
-  const auto confirm_epoch = [&](const pb::GroupEpoch& entry, Epoch AssignmentProgress::*field) {
+  const auto confirm_epoch = [&](const pb::GroupEpoch& entry, Epoch AssignmentProgress::* field) {
     visit_assignments(shard, entry.group_id(), [&](Group& group, ReplicaAssignment& assignment) {
       if (!concerns_drive(entry.drive_uuid(), assignment)) return;
       assignment.progress.*field = std::max(assignment.progress.*field, Epoch{entry.epoch()});
