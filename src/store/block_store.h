@@ -86,6 +86,7 @@ struct StoreStatistics {
   std::optional<TimePoint> oldest_drive_io_start;  // Of the outstanding drive operations.
   Status failure;
   bool is_file_system_full = false;  // A sparse file needs to grow, and its last attempt has failed.
+  bool is_awaiting_repairs = false;  // Writes wait for the space that the repair of damaged blocks frees.
 };
 
 // Awaited for each read of a background scan.

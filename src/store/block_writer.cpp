@@ -50,6 +50,8 @@ class BlockWriter::PlannedWrite {
     }
     const uint64_t data_block_count = data_.size() / kBlockSize;
     is_exact_ = data_block_count > 0 && !state_.budget.has_capacity(data_block_count, write_class_);
+    // Only an exact plan shows that the write replaces a retained block.
+    is_exact_ |= data_block_count == 1 && state_.zones.get_retained_zone_count() > 0;
     co_await plan_pieces();
     if (pieces_.empty() && !operation_.has_damaged_metadata) co_return WriteOutcome::kSuperseded;
 

@@ -10,6 +10,8 @@ constexpr uint64_t kMaxZeroingRecordSize = 256 << 10;
 constexpr Duration kPeriod = 100ms;
 constexpr Duration kMaxBackgroundWait = 100ms;
 constexpr Duration kBackgroundPollInterval = 1ms;
+constexpr Duration kMaxRepairWait = 2s;
+constexpr Duration kRepairPollInterval = 50ms;
 constexpr int kIdlePeriodCount = 10;
 // The first checkpoint after a write can free nothing and still show what the next one can evacuate.
 constexpr uint64_t kMaxIneffectiveCheckpointCount = 2;
@@ -64,7 +66,19 @@ bool SpaceManager::can_append(const SpaceRequest& request) const {
   return !is_throttled && has_free_space(request);
 }
 
+// Repairs free the retained zones. Only new damage starts a wait, because a block may have no intact copy.
+// The repairs use the turn of kWithoutData, so that class must not wait.
+bool SpaceManager::should_await_repairs(const SpaceRequest& request, TimePoint start_time) {
+  if (request.space_class != SpaceClass::kData || state_.zones.get_retained_zone_count() == 0) return false;
+  const TimePoint now = state_.environment.get_time();
+  const uint64_t damage_count = state_.counters.damaged_block_count;
+  if (std::exchange(awaited_damage_count_, damage_count) != damage_count)
+    repair_deadline_ = now + kMaxRepairWait;
+  return now < std::min(repair_deadline_, start_time + kMaxRepairWait);
+}
+
 Task<Status> SpaceManager::wait_for_free_space(SpaceRequest request) {
+  const TimePoint start_time = state_.environment.get_time();
   const uint64_t first_checkpoint = finished_checkpoint_count_;
   // Only the first of a class waits for the conditions below, so a change does not wake a long queue.
   const auto permit = co_await admission_turns_[to_integer(request.space_class)].acquire();
@@ -90,10 +104,14 @@ Task<Status> SpaceManager::wait_for_free_space(SpaceRequest request) {
 
       if (ineffective_checkpoint_count_ >= kMaxIneffectiveCheckpointCount &&
           (finished_checkpoint_count_ > first_checkpoint + 1 || state_.log.get_tail_bytes() == 0)) {
-        mark_coverage("store_out_of_space");
-        co_return make_error(ErrorCode::kNoSpace, "{} is full",
-                             (state_.zones.is_backing_exhausted() ? "the file system of drive " : "drive ") +
-                                 state_.drive.get_path());
+        if (!should_await_repairs(request, start_time)) {
+          mark_coverage("store_out_of_space");
+          co_return make_error(
+              ErrorCode::kNoSpace, "{} is full",
+              (state_.zones.is_backing_exhausted() ? "the file system of drive " : "drive ") +
+                  state_.drive.get_path());
+        }
+        co_await sleep_for(state_.environment, kRepairPollInterval);
       }
       is_space_short_ = true;
       request_checkpoint();

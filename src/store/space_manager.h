@@ -35,8 +35,10 @@ class SpaceManager {
   void notify_append();
   // See StoreStatistics.
   bool is_file_system_full() const;
+  bool is_awaiting_repairs() const { return state_.environment.get_time() < repair_deadline_; }
 
  private:
+  bool should_await_repairs(const SpaceRequest& request, TimePoint start_time);
   bool is_tail_above(uint64_t limit_factor, uint64_t slack_bytes = 0) const;
   bool is_idle_checkpoint_due() const;
   void update_limits();
@@ -65,6 +67,8 @@ class SpaceManager {
   uint64_t merged_removed_block_count_ = 0;
   std::vector<SpaceRequest> blocked_requests_;  // They wait for the file to grow.
   TimePoint next_idle_checkpoint_time_;
+  TimePoint repair_deadline_ = TimePoint::min();
+  std::optional<uint64_t> awaited_damage_count_;  // Of damaged blocks, when repair_deadline_ was set.
   int idle_period_count_ = 0;
   std::array<Semaphore, 3> admission_turns_;  // By SpaceClass.
   WaitQueue checkpoint_requests_;

@@ -52,8 +52,10 @@ DriveScrub::DriveScrub(RecoveryAgent& agent, BlockStore& store, RecoveryThrottle
       position_(load_position(store)),
       save_time_(agent.environment.get_time()),
       corruption_events_(agent.environment),
+      report_requests_(agent.environment),
+      block_scan_(agent.environment),
       tasks_(agent.environment) {
-  tasks_.spawn(scrub_blocks());
+  block_scan_.spawn(scrub_blocks());
   tasks_.spawn(scrub_recovery_metadata());
 }
 
@@ -75,6 +77,7 @@ Task<> DriveScrub::save_position() {
 }
 
 Task<> DriveScrub::stop() {
+  block_scan_.cancel_all();
   tasks_.cancel_all();
   return save_position();
 }
@@ -95,6 +98,13 @@ bool DriveScrub::has_many_failures() const {
 void DriveScrub::check_failure_count() {
   if (!tasks_.is_empty() && !is_repeating_reports_ && !store_.list_damaged_blocks({}, 1).empty())
     tasks_.spawn(repeat_damage_reports());
+  if (store_.get_statistics().is_awaiting_repairs) {
+    // Its read spans the rest of a segment, so it would order the repairs behind the waiting writes.
+    block_scan_.cancel_all();
+    report_requests_.notify_all();
+  } else if (!tasks_.is_empty() && block_scan_.is_empty()) {
+    block_scan_.spawn(scrub_blocks());
+  }
   if (!is_urgent() && has_many_failures()) corruption_events_.notify_all();
 }
 
@@ -177,7 +187,7 @@ Task<> DriveScrub::wait_for_repair(BlockRange range) {
 Task<> DriveScrub::repeat_damage_reports() {
   is_repeating_reports_ = true;
   for (BlockRange previous;;) {
-    co_await sleep_for(agent_.environment, kReportInterval);
+    co_await report_requests_.wait(agent_.environment.get_time() + kReportInterval);
     const std::vector<BlockRange> blocks = store_.list_damaged_blocks(previous, kMaxReportedBlockCount);
     for (const BlockRange& block : blocks) {
       co_await throttle_.acquire(RecoveryThrottle::kRunCostBytes, kLowestPriority);

@@ -60,6 +60,8 @@ class DriveScrub {
   uint64_t initial_failure_count_ = 0;  // Of the store, at the start of the pass.
   bool is_repeating_reports_ = false;
   WaitQueue corruption_events_;
+  WaitQueue report_requests_;
+  TaskScope block_scan_;
   TaskScope tasks_;
 };
 
