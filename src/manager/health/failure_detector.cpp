@@ -33,6 +33,8 @@ constexpr Duration kMaxBackoff = 32s;
 constexpr Duration kReportLifetime = 1500ms;
 // Reports about a target that has only just registered describe its previous state.
 constexpr Duration kReportHoldOff = 2s;
+// A node that no record has told of a restart dials the target again within 3 s (kReconnectDelays).
+constexpr Duration kMaxRedialTime = 3500ms;
 // The connections of a node that was cut off need this long to recover.
 constexpr Duration kNodeRecoveryTime = 10s;
 constexpr size_t kNodesPerRequiredReport = 50;
@@ -228,7 +230,7 @@ void FailureDetector::handle_unreachable_report(
   }
   for (const std::string& name : target_names) {
     const auto target = state_.targets.find(name);
-    if (target != state_.targets.end())
+    if (target != state_.targets.end() && now >= target->second.restart_time + kMaxRedialTime)
       target->second.unreachable_reports[node.name] = target->second.last_unreachable_time = now;
   }
 }

@@ -306,6 +306,20 @@ TEST_F(FailoverTest, OneNodeEvictsNoTargetButTwoDo) {
   EXPECT_THAT(describe_replicas(), ElementsAre(second->name, EndsWith("syncing")));
 }
 
+TEST_F(FailoverTest, RestartedTargetIsNotEvictedBeforeTheNodesHaveDialedIt) {
+  start();
+  add_node("node-1");
+  add_node("node-2");
+  simulation.run_for(1s);
+  crash_target(*first);
+  start_target(*first);
+  send_reports({first->name}, 7);  // The longest reconnect delay is 3 s.
+  simulation.run_for(2s);
+  EXPECT_EQ(get_target_state(first->name), "up");
+  send_reports({first->name}, 2);
+  EXPECT_EQ(get_target_state(first->name), "quarantined");
+}
+
 TEST_F(FailoverTest, BriefReportsAboutSeveralTargetsExcludeNone) {
   start(6);
   add_node("node-1");
