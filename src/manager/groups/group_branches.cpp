@@ -53,6 +53,11 @@ bool has_used_skipped_epoch(const pb::GroupRecord& record, const pb::GroupRecord
   });
 }
 
+bool may_have_used_dropped_gap(const pb::GroupRecord& record, const pb::GroupRecord& other) {
+  return record.skipped_epochs_size() >= kMaxGapCount && other.epoch() != 0 &&
+         other.epoch() < record.skipped_epochs(0).first_epoch();
+}
+
 void add_branches(ClusterState& state, const Group& group, pb::GroupRecord& next) {
   const pb::GroupRecord& active = group.get_active();
   auto& branches = *next.mutable_branches() = active.branches();

@@ -14,6 +14,10 @@ constexpr uint32_t kMinEpochMargin = 1024;
 // Whether `other` has continued in epochs that `record` has skipped.
 bool has_used_skipped_epoch(const pb::GroupRecord& record, const pb::GroupRecord& other);
 
+// Whether `other` is older than all gaps of a full list, so that it may have used a gap that `record` has
+// dropped. The record of a long-absent former replica is that old too.
+bool may_have_used_dropped_gap(const pb::GroupRecord& record, const pb::GroupRecord& other);
+
 // Gives `next` the branches and skipped epochs of the active record, and the new ones that are due.
 void add_branches(ClusterState& state, const Group& group, pb::GroupRecord& next);
 

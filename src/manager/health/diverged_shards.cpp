@@ -17,6 +17,7 @@ bool detect_diverged_shard(ClusterState& state, SessionId id, const std::string&
   for (const pb::DriveInventory& drive : registration.drives()) {
     // The group ids of another history are unrelated.
     if (is_other_history(drive.replica_term_id(), state.cluster->history_id())) continue;
+    const bool is_listed = state.find_drive(drive.report().drive_uuid()) != nullptr;
     for (const pb::ReplicaReport& replica : drive.replicas()) {
       Group* group = state.find_group(replica.group_id());
       if (group == nullptr) continue;
@@ -25,7 +26,9 @@ bool detect_diverged_shard(ClusterState& state, SessionId id, const std::string&
       const bool is_given_up = has_diverging_branch(group->get_active(), record);
       if (has_unknown_branch || (!is_given_up && record.epoch() > group->get_active().epoch()))
         outdated_groups.push_back(group);
-      if (!has_unknown_branch && !is_given_up) continue;
+      // M2. The drive may have been added after the backup from which this metadata descends.
+      const bool may_be_newer = !is_listed && may_have_used_dropped_gap(group->get_active(), record);
+      if (!has_unknown_branch && !is_given_up && !may_be_newer) continue;
       shard.drive_paths.insert(drive.report().path());
       shard.group_ids.insert(replica.group_id());
     }

@@ -6,6 +6,7 @@
 
 #include "base/quoted_text.h"
 #include "manager/groups/group_branches.h"
+#include "protocol/drive_checksum.h"
 
 namespace twinblock::manager {
 namespace {
@@ -14,7 +15,13 @@ struct ReportedRecord {
   const pb::GroupRecord* record = nullptr;
   std::string_view target_name;
   std::string_view drive_path;
+  uint32_t drive_checksum = 0;
+  const std::set<uint32_t>* listed_checksums = nullptr;  // Of the drives in the target lists of its target.
 };
+
+std::string describe_drive(const ReportedRecord& report) {
+  return fmt::format("{} {}", report.target_name, quote_text(report.drive_path));
+}
 
 // The records of earlier releases list no branches, but have the epoch of their last salvage.
 bool excludes_record(const pb::GroupRecord& record, const pb::GroupRecord& other) {
@@ -27,10 +34,28 @@ std::set<std::string> list_excluded_drives(const pb::GroupRecord& record,
                                            const std::vector<ReportedRecord>& reports) {
   std::set<std::string> drives;
   for (const ReportedRecord& report : reports) {
-    if (excludes_record(record, *report.record))
-      drives.insert(fmt::format("{} {}", report.target_name, quote_text(report.drive_path)));
+    if (excludes_record(record, *report.record)) drives.insert(describe_drive(report));
   }
   return drives;
+}
+
+// M2. A drive that the target of a record does not list may have been added after a restored backup.
+Status check_dropped_gaps(const std::vector<ReportedRecord>& reports) {
+  for (const ReportedRecord& report : reports) {
+    std::set<std::string> drives;
+    for (const ReportedRecord& other : reports) {
+      if (may_have_used_dropped_gap(*report.record, *other.record) &&
+          !report.listed_checksums->contains(other.drive_checksum))
+        drives.insert(describe_drive(other));
+    }
+    if (drives.empty()) continue;
+    return make_error(ErrorCode::kBusy,
+                      "group {} has served for many reboots without drives that have later writes if it was "
+                      "restored from a backup; take out or format ({}), or to keep their data instead, the "
+                      "group's other drives",
+                      report.record->group_id(), fmt::join(drives, ", "));
+  }
+  return {};
 }
 
 Status check_group(const std::vector<ReportedRecord>& reports) {
@@ -63,19 +88,24 @@ Status check_group(const std::vector<ReportedRecord>& reports) {
           report.record->group_id(), fmt::join(missed_drives, ", "));
     }
   }
-  return {};
+  return check_dropped_gaps(reports);
 }
 
 }  // namespace
 
 Status check_for_diverged_groups(const ShardInventories& shards) {
-  std::map<uint32_t, std::vector<ReportedRecord>> reports;  // By group id.
+  std::map<uint32_t, std::vector<ReportedRecord>> reports;          // By group id.
+  std::map<std::string_view, std::set<uint32_t>> listed_checksums;  // By target name.
   for (const auto& [id, shard] : shards) {
+    std::set<uint32_t>& checksums = listed_checksums[shard.peer.name];
+    for (const pb::ListedTarget& target : shard.volumes->target_list().targets())
+      checksums.insert(target.drive_checksums().begin(), target.drive_checksums().end());
     for (const pb::DriveInventory& drive : shard.registration.drives()) {
       if (!is_readable(drive)) continue;
       for (const pb::ReplicaReport& replica : drive.replicas())
         reports[replica.group_id()].push_back(
-            {&replica.active_record(), shard.peer.name, drive.report().path()});
+            {&replica.active_record(), shard.peer.name, drive.report().path(),
+             compute_drive_checksum(drive.report().drive_uuid()), &checksums});
     }
   }
   for (const auto& [group_id, group_reports] : reports) TWINBLOCK_RETURN_IF_ERROR(check_group(group_reports));

@@ -21,9 +21,10 @@ void add_diverged_shards(const ClusterState& state, ProblemList& problems) {
   for (const uint32_t id : group_ids) scope.groups.push_back(&state.groups.at(GroupId{id}));
   problems.add_problem(
       pb::PROBLEM_CAUSE_DRIVE_DIVERGED,
-      fmt::format("{} groups have continued without drives that a forced recovery missed ({}), so the shards "
-                  "of those drives are not used",
-                  group_ids.size(), fmt::join(drives, ", ")),
+      fmt::format(
+          "{} groups have continued without drives that a forced recovery or restored metadata lacked "
+          "({}), so the shards of those drives are not used",
+          group_ids.size(), fmt::join(drives, ", ")),
       "stop their targets, and take out or format those drives; to keep their data instead, stop the targets "
       "that now hold these groups, and run `twinblock cluster recover-metadata --allow-missing-targets`",
       std::move(scope));

@@ -195,6 +195,93 @@ TEST_F(RestoredMetadataTest, RefusedRecoveryOfUnknownVolumesKeepsTheMetadataInUs
   EXPECT_TRUE(managers[0].manager->is_leader());
 }
 
+// A group record lists only its last 32 gaps, and the metadata its last 32 terms.
+class RebootedSiteTest : public QuorumTest {
+ protected:
+  void reboot_site(const std::vector<StubTarget*>& site_targets, int reboot_count) {
+    for (int count = 0; count < reboot_count; ++count) {
+      crash_manager(0);
+      for (StubTarget* target : site_targets) target->lose_power();
+      for (StubTarget* target : site_targets) target->start();
+      start_manager_process(0);
+      simulation.run_for(10s);
+      ASSERT_TRUE(complete_copies());
+    }
+  }
+  // The group moves to two added targets. The site then continues from a backup without them.
+  void restore_site_without_newer_targets(int reboot_count) {
+    start(2);
+    simulation.run_for(5s);
+    const Snapshot backup = metadata.content;
+    const TargetImage first_image(*first);
+    const TargetImage second_image(*second);
+    newer_targets = {&add_target(), &add_target()};
+    for (StubTarget* target : newer_targets) target->start();
+    simulation.run_for(5s);
+    set_copies_completing(true);
+    for (const StubTarget* target : {first, second})
+      EXPECT_OK(change_target(target->name, "DRAIN").get_status());
+    simulation.run_for(60s);
+    ASSERT_EQ(first->count_replicas() + second->count_replicas(), 0);
+    restart_manager(backup, {first, second, newer_targets[0], newer_targets[1]});
+    first_image.restore(*first);
+    second_image.restore(*second);
+    reboot_site({first, second}, reboot_count);
+  }
+  void start_newer_targets() {
+    for (StubTarget* target : newer_targets) target->start();
+    simulation.run_for(30s);
+  }
+
+  std::vector<StubTarget*> newer_targets;
+};
+
+class RebootCountTest : public RebootedSiteTest, public testing::WithParamInterface<int> {};
+
+TEST_P(RebootCountTest, LeaderKeepsTheReplicasOfTheNewerTargets) {
+  ASSERT_NO_FATAL_FAILURE(restore_site_without_newer_targets(GetParam()));
+  start_newer_targets();
+  for (const StubTarget* target : newer_targets) EXPECT_EQ(target->count_replicas(), 1) << target->name;
+  EXPECT_THAT(run_admin("recover_metadata {}").get_status().get_message(), HasSubstr("take out or format"));
+
+  first->crash();
+  second->crash();
+  simulation.run_for(10s);
+  expect_admin(fmt::format("expected_target_set_id: {} recover_metadata {{ allow_missing_targets: true }}",
+                           get_status().target_set_id()));
+  simulation.run_for(10s);
+  EXPECT_THAT(get_group().replicas(0).target_name(),
+              testing::AnyOf(newer_targets[0]->name, newer_targets[1]->name));
+}
+
+TEST_P(RebootCountTest, RecoveryNamesTheNewerTargets) {
+  ASSERT_NO_FATAL_FAILURE(restore_site_without_newer_targets(GetParam()));
+  restart_manager({}, {});
+  start_newer_targets();
+  EXPECT_THAT(run_admin("recover_metadata {}").get_status().get_message(),
+              testing::AllOf(HasSubstr("take out or format"), HasSubstr(newer_targets[0]->name),
+                             HasSubstr(newer_targets[1]->name)));
+}
+
+INSTANTIATE_TEST_SUITE_P(AroundTheGapLimit, RebootCountTest, testing::Values(1, 32, 33, 70));
+
+TEST_F(RebootedSiteTest, OldReplicaOnAListedDriveDoesNotCountAsDiverged) {
+  start(3);
+  const auto old_replicas = first->drives[0].replicas;
+  EXPECT_OK(change_target(first->name, "DRAIN").get_status());
+  set_copies_completing(true);
+  simulation.run_for(60s);
+  ASSERT_NO_FATAL_FAILURE(reboot_site({&targets[0], &targets[1], &targets[2]}, 40));
+  first->crash();
+  first->drives[0].replicas = old_replicas;
+  restart_manager({}, {});
+  first->start();
+  simulation.run_for(5s);
+  expect_admin("recover_metadata {}");
+  EXPECT_TRUE(complete_copies());
+  EXPECT_EQ(get_status().shard_count(), 3);
+}
+
 TEST_F(RestoredMetadataTest, NoFlippedBitChangesARecordUnnoticed) {
   start(3);
   const auto decode_volume = [](const std::string& value) {
