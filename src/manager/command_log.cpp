@@ -139,6 +139,7 @@ std::optional<pb::AdminReply> find_recovery_result(const pb::StoredCluster& clus
     return std::nullopt;
   pb::AdminReply reply;
   reply.set_message("this command has already recovered the metadata");
+  if (!cluster.recovery_message().empty()) *reply.mutable_message() += ": " + cluster.recovery_message();
   return reply;
 }
 

@@ -15,18 +15,23 @@
 #include "manager/query_pacer.h"
 #include "manager/status/node_problems.h"
 #include "manager/status/status_service.h"
+#include "manager/status/target_status.h"
 #include "manager/target_set.h"
 #include "manager/volumes/attachment_evidence.h"
 #include "manager/volumes/node_service.h"
 #include "manager/volumes/volume_deletions.h"
 #include "manager/volumes/volume_service.h"
 #include "manager/witness_service.h"
+#include "protocol/revocation_reach.h"
 
 namespace twinblock::manager {
 namespace {
 
 // Bounds the size of a commit, and so the time for which a failover can wait behind requests.
 constexpr int kMaxRequestsPerRound = 256;
+constexpr std::string_view kIncompleteRevocation =
+    "the credential is revoked, but stays valid on the targets that the metadata recovery missed; run "
+    "`twinblock cluster confirm-metadata` if they have returned or are lost for good";
 constexpr size_t kMaxOutstandingRequestCount = 1 << 18;
 constexpr size_t kMaxOutstandingRequestsPerPeer = 1 << 16;
 // Time for a target to connect and prove the metadata stale.
@@ -340,6 +345,17 @@ class Leader final : public TermHandler {
       co_await sleep_for(context_.environment, kTickInterval);
   }
 
+  Status check_revocation_reach() {
+    if (may_have_unknown_targets()) return {ErrorCode::kUnavailable, std::string(kIncompleteRevocation)};
+    const auto is_down = [&](const auto& entry) {
+      return get_target_state(entry.second, state_.get_time()) == TargetState::kDown;
+    };
+    // A full status is too slow for every request.
+    if (std::ranges::count_if(state_.targets, is_down) < 2) return {};
+    groups_.reconcile_woken_groups();
+    return list_targets_without_revocation(status_.build_status()).get_status();
+  }
+
   // M1, for the commands whose reply does not wait for a fence or an epoch.
   Task<Status> wait_until_recoverable(const pb::AdminRequest& request) {
     const TimePoint deadline = context_.environment.get_time() + kRequestTimeout;
@@ -382,7 +398,10 @@ class Leader final : public TermHandler {
     volume_service_.expand_volume_summary(*reply);
     status_.add_used_bytes(*reply);
     TWINBLOCK_CO_RETURN_IF_ERROR(co_await wait_until_recoverable(request));
-    if (request.has_revoke_credential()) co_await wait_for_contact_or_silence();
+    if (request.has_revoke_credential()) {
+      co_await wait_for_contact_or_silence();
+      if (!request.accepts_incomplete_revocation()) TWINBLOCK_CO_RETURN_IF_ERROR(check_revocation_reach());
+    }
     pb::ControlMessage message;
     *message.mutable_admin_reply() = std::move(*reply);
     co_return message;
@@ -495,9 +514,7 @@ class Leader final : public TermHandler {
     pb::AdminReply reply;
     reply.set_message("the credential is revoked");
     if (may_have_unknown_targets()) {
-      *reply.mutable_message() +=
-          ", but stays valid on the targets that the metadata recovery missed; run `twinblock cluster "
-          "confirm-metadata` if they have returned or are lost for good";
+      reply.set_message(std::string(kIncompleteRevocation));
       reply.mutable_status()->add_problems()->set_description(reply.message());
     }
     return reply;

@@ -4,7 +4,7 @@ import tomllib
 
 from harness.machine import wait_until
 from maintenance_support import block_copies, get_config_path, pause_until_down, start_with_one_group
-from operations_support import assert_refused, edit_config, issue_credential
+from operations_support import ApiClient, assert_refused, edit_config, issue_credential
 
 
 def test_revocation_names_the_target_that_lacks_it(cluster):
@@ -18,6 +18,18 @@ def test_revocation_fails_while_all_replicas_of_a_group_lack_it(start_cluster):
     issue_credential(cluster, "client", "retired")
     cluster.pause(first_id, second_id)
     assert_refused(cluster.run("credential", "revoke", "client:retired", check=False), "stays valid on")
+
+
+def test_api_revocation_fails_until_a_replica_of_each_group_has_it(start_cluster):
+    cluster, mirror_ids = start_with_one_group(start_cluster, targets=5)
+    api = ApiClient(cluster, cluster.directory / "administrator.pem")
+    request = ("POST", "/v1/revocations", {"certificate_serial": 12345})
+    cluster.pause(*mirror_ids)
+    status_code, body = api.send_request(*request)
+    assert status_code == 503 and "stays valid on" in str(body)
+    cluster.resume(*mirror_ids)
+    cluster.wait_until_healthy()
+    assert api.send_request(*request)[0] == 200
 
 
 def test_stop_fails_if_its_command_leaves_the_target_running(cluster):

@@ -95,8 +95,8 @@ class MetadataRecovery final : public TermHandler {
                                             !check_completeness(evidence, metadata).is_ok());
       metadata.cluster.set_recovery_key(request.idempotency_key());
       // A shard can disconnect during a commit.
+      metadata.cluster.set_recovery_message(describe_result(metadata, shards_.size()));
       std::vector<Mutation> records = encode_records(evidence, metadata);
-      const size_t shard_count = shards_.size();
       // An interrupted commit must not leave a mixture of old and new records in use.
       TWINBLOCK_CO_RETURN_IF_ERROR(co_await commit_cluster(context_.store, cluster_));
       // The cluster record, which ends the refusal, has a commit of its own after all the others.
@@ -104,7 +104,7 @@ class MetadataRecovery final : public TermHandler {
       TWINBLOCK_CO_RETURN_IF_ERROR(co_await commit_cluster(context_.store, metadata.cluster));
       mark_coverage("manager_metadata_recovered");
       pb::ControlMessage reply;
-      reply.mutable_admin_reply()->set_message(describe_result(metadata, shard_count));
+      reply.mutable_admin_reply()->set_message(metadata.cluster.recovery_message());
       callback(std::move(reply));
       co_return Status();
     }

@@ -77,6 +77,7 @@ Result<pb::ClusterStatus> AdminSession::fetch_status(Duration timeout) {
 Result<pb::AdminReply> AdminSession::revoke_credential(uint64_t serial) {
   pb::AdminRequest request;
   request.mutable_revoke_credential()->set_certificate_serial(serial);
+  request.set_accepts_incomplete_revocation(true);
   return send_request(request);
 }
 

@@ -9,7 +9,7 @@
 #include "config/local_cluster.h"
 #include "config/process_config.h"
 #include "config/toml_reader.h"
-#include "protocol/status_states.h"
+#include "protocol/revocation_reach.h"
 #include "server/admin/access_token.h"
 #include "server/transport/revocation_list.h"
 #include "tools/cli/cluster_status.h"
@@ -157,22 +157,13 @@ bool warn_if_in_use(AdminSession& session, const std::vector<uint64_t>& serials)
   return is_in_use;
 }
 
-// Fails if they may be all replicas of a group, which then keeps serving the revoked credential.
 Result<std::string> describe_disconnected_targets(AdminSession& session) {
   const Result<pb::ClusterStatus> status = session.fetch_status();
   if (!status.is_ok()) return std::string("; it is unknown which targets have received the revocation");
-  std::vector<std::string> names;
-  for (const pb::TargetStatus& target : status->targets()) {
-    if (parse_target_state(target.state()) == TargetState::kDown) names.push_back(target.id());
-  }
-  if (names.empty()) return std::string();
-  if (names.size() >= 2 && status->unavailable_group_count() != 0) {
-    return make_error(ErrorCode::kUnavailable,
-                      "the revocation is stored, but the credential stays valid on {}, which may serve IO, "
-                      "until the manager reaches them",
-                      fmt::join(names, ", "));
-  }
-  return fmt::format("; it stays valid on {} until the manager reaches them", fmt::join(names, ", "));
+  const auto names = list_targets_without_revocation(*status);
+  if (!names.is_ok()) return names.get_status();
+  if (names->empty()) return std::string();
+  return fmt::format("; it stays valid on {} until the manager reaches them", fmt::join(*names, ", "));
 }
 
 Status revoke_credentials(const CredentialOptions& options, const GlobalOptions& global) {

@@ -1,6 +1,4 @@
 // M5: after forced recoveries on two sets of drives, neither set replaces the data of the other.
-#include <gtest/gtest-spi.h>
-
 #include "unit/manager/recovery_fixture.h"
 
 namespace twinblock::manager {
@@ -10,6 +8,7 @@ using testing::HasSubstr;
 
 constexpr auto kSalvageCommand = "salvage_volume { name: 'v' }";
 constexpr auto kAcceptCommand = "confirm_metadata { accept_unproven_groups: true }";
+constexpr auto kRevokeCommand = "revoke_credential { certificate_serial: 12345 }";
 
 class DivergedGroupTest : public RecoveryFixture {
  protected:
@@ -84,8 +83,7 @@ TEST_P(OperatorDecisionTest, ClusterServesBesideDivergedDrives) {
   EXPECT_TRUE(attach(add_node("a"), "EXCLUSIVE").is_ok());
   expect_admin("confirm_metadata {}");
   EXPECT_EQ(run_admin("fence_whole_node { name: 'a' }").get_code(), ErrorCode::kUnavailable);
-  EXPECT_THAT(expect_admin("revoke_credential { certificate_serial: 12345 }").message(),
-              HasSubstr("stays valid"));
+  EXPECT_THAT(run_admin(kRevokeCommand).get_status().get_message(), HasSubstr("stays valid"));
   crash_manager(0);
   start_manager_process(0);
   simulation.run_for(10s);
@@ -156,13 +154,26 @@ TEST_F(DivergedGroupTest, ResolvedRecoveryDoesNotMakeALaterOneDoubtARunningMirro
   EXPECT_TRUE(complete_copies());
 }
 
-using KnownIssueOfRevocation = DivergedGroupTest;
-
-// Only the current command line turns the reply's problem into an error.
-TEST_F(KnownIssueOfRevocation, RequestFailsWhileMissedTargetsMayServe) {
+TEST_F(DivergedGroupTest, RevocationIsStoredButFailsWhileMissedTargetsMayServe) {
   recover_on(current_targets);
-  const bool is_confirmed = run_admin("revoke_credential { certificate_serial: 12345 }").is_ok();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_confirmed), "is_confirmed");
+  EXPECT_THAT(run_admin(kRevokeCommand).get_status().get_message(), HasSubstr("stays valid"));
+  EXPECT_THAT(second->revoked_serials, testing::Contains(12345));
+  expect_admin("confirm_metadata {}");
+  expect_admin(kRevokeCommand);
+}
+
+TEST_F(DivergedGroupTest, ResentRecoveryNamesTheOutdatedVolumes) {
+  constexpr auto kCommand = "idempotency_key: 7 recover_metadata { allow_missing_targets: true }";
+  start_targets(outdated_targets);
+  metadata.content.clear();
+  start_manager_process(0);
+  simulation.run_for(10s);
+  EXPECT_THAT(expect_admin(kCommand).message(), HasSubstr("may be outdated: v"));
+  crash_manager(0);
+  start_manager_process(0);
+  simulation.run_for(10s);
+  EXPECT_THAT(expect_admin(kCommand).message(),
+              testing::AllOf(HasSubstr("already recovered"), HasSubstr("may be outdated: v")));
 }
 
 TEST_F(DivergedGroupTest, TwoRecoveriesIssueDifferentVolumeIds) {
