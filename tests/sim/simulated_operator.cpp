@@ -61,6 +61,8 @@ void SimulatedOperator::run_command(std::string_view action, const pb::AdminRequ
   spdlog::info("OPERATOR {}", request.ShortDebugString());
   const Status status = cluster_.run_admin(request).get_status();
   spdlog::info("OPERATOR {}: {}", request.ShortDebugString(), status);
+  if (request.has_recover_metadata())
+    has_unreported_drives_ = status.get_message().find("--allow-missing-targets") != std::string::npos;
 }
 
 void SimulatedOperator::erase_disk(TargetNode& target, Disk& disk) {
@@ -130,6 +132,12 @@ bool SimulatedOperator::recover_metadata(bool allows_missing_targets) {
   request.mutable_recover_metadata()->set_allow_missing_targets(allows_missing_targets);
   run_command(allows_missing_targets ? "allow_missing_targets" : "recover_metadata", request);
   return true;
+}
+
+// The drives that kept a recovery from restoring the unknown volumes may be lost for good.
+bool SimulatedOperator::needs_forced_recovery(const pb::ClusterStatus& status) {
+  return has_unreported_drives_ && names_action(status, "delete-unknown-volumes") &&
+         oracle_.has_missing_drive();
 }
 
 // Managers without metadata start a second history if they meet only blank targets. The scenario's volumes
@@ -359,7 +367,7 @@ bool SimulatedOperator::resolve_wait(const pb::ClusterStatus& status, const pb::
 }
 
 bool SimulatedOperator::resolve_waits(const pb::ClusterStatus& status) {
-  if (requests_metadata_recovery(status))
+  if (requests_metadata_recovery(status) || needs_forced_recovery(status))
     return erase_drives(list_drives_of_second_history()) || recover_metadata(true);
   oracle_.inspect_groups();
   // A manager that lacks a majority cannot judge its groups.
@@ -392,7 +400,8 @@ Status SimulatedOperator::wait_for_status(const std::function<bool(const pb::Clu
       if (cluster_.has_forced_recovery && names_action(status, "delete-unknown-volumes") &&
           !std::exchange(has_recovered_unknown_volumes_, true))
         return recover_metadata(false);
-      is_satisfied = condition(status) && (has_refused_torn_blocks_ || !requests_torn_block_decision(status));
+      is_satisfied = condition(status) && !needs_forced_recovery(status) &&
+                     (has_refused_torn_blocks_ || !requests_torn_block_decision(status));
       if (is_satisfied) return true;
       // This form of the command states nothing, and time does not replace it.
       if (requests_metadata_recovery(status)) recover_metadata(false);

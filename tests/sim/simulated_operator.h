@@ -36,6 +36,7 @@ class SimulatedOperator {
   bool salvage_volumes(const pb::ClusterStatus& status, const pb::Problem& problem);
 
   bool is_any_group_recovering() const;
+  bool needs_forced_recovery(const pb::ClusterStatus& status);
   bool is_explained(const pb::Problem& problem);
   std::set<std::string> list_restored_drives(const pb::ClusterStatus& status);
   std::set<std::string> list_drives_of_second_history();
@@ -49,6 +50,7 @@ class SimulatedOperator {
   std::set<std::string> restarted_paths_;
   bool has_erased_metadata_ = false;
   bool has_recovered_unknown_volumes_ = false;
+  bool has_unreported_drives_ = false;  // The last recovery was refused for that reason.
   bool has_refused_torn_blocks_ = false;
 };
 
