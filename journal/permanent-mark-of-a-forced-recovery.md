@@ -7,9 +7,8 @@ left its groups unavailable, and their salvage lost every block.
 nothing cleared it.
 
 **Fix.** The leader clears it once no volume can be missing, and no group waits for a missed drive or for the first epoch after its acceptance.
-No volume can be missing once all missed drives have returned without a reboot or an unknown volume. The first version overlooked that.
+That needs a complete recovery or `confirm-metadata`: the return of all missed drives [does not show it](revocation-after-an-outdated-target-list.md).
 
-**Test.** `DivergedGroupTest.ResolvedRecoveryDoesNotMakeALaterOneDoubtARunningMirror` and
-`test_revocation_succeeds_after_the_missed_targets_have_returned`.
+**Test.** `DivergedGroupTest.ResolvedRecoveryDoesNotMakeALaterOneDoubtARunningMirror`.
 
 **Cost.** None.

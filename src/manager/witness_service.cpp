@@ -78,6 +78,7 @@ Task<Result<pb::AdminReply>> WitnessService::stop_cluster() {
   });
   if (2 * absent_count > state_.targets.size() ||
       std::ranges::any_of(state_.groups, [](const auto& entry) { return may_serve_io(entry.second); })) {
+    if (unsealed_targets.empty()) unsealed_targets.insert("targets that the metadata lacks");
     co_return make_error(
         ErrorCode::kBusy,
         "only {}, and {} may still serve IO, because they are disconnected or run release 1.0.0; "

@@ -271,12 +271,8 @@ void TargetRegistry::add_shard(SessionId id, Target& target, const pb::RegisterS
                             });
   if (shard.is_seal_requested) outbox_.get_update(shard).set_is_seal_requested(true);
   drives_.resolve_moved_drives();
-  const bool had_missed_drives = !state_.cluster->missed_targets().empty();
   register_missed_drives(state_, target.get_name(), registration);
   register_volumes(shard, registration);
-  // Another recovery would now count as complete.
-  if (had_missed_drives && state_.cluster->missed_targets().empty() && !has_unknown_volumes(state_))
-    state_.edit_cluster().clear_may_lack_volumes();
   distribute_host_names(shard);
   // Even an empty update acknowledges the registration.
   outbox_.get_update(shard);

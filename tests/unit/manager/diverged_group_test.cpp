@@ -1,4 +1,6 @@
 // M5: after forced recoveries on two sets of drives, neither set replaces the data of the other.
+#include <gtest/gtest-spi.h>
+
 #include "unit/manager/recovery_fixture.h"
 
 namespace twinblock::manager {
@@ -162,6 +164,22 @@ TEST_F(DivergedGroupTest, RevocationIsStoredButFailsWhileMissedTargetsMayServe) 
   expect_admin(kRevokeCommand);
 }
 
+using OutdatedTargetListTest = RecoveryFixture;
+
+TEST_F(OutdatedTargetListTest, ReturnOfTheListedTargetsDoesNotCompleteARevocation) {
+  start(3);
+  simulation.run_for(5s);
+  const pb::TargetList outdated_list = first->target_list;
+  const std::vector listed_targets{second, &*std::ranges::find(targets, 0, &StubTarget::count_replicas)};
+  for (int count = 0; count < 2; ++count) add_target().start();
+  simulation.run_for(5s);
+  crash_manager(0);
+  first->target_list = outdated_list;
+  force_recovery({listed_targets[0], listed_targets[1], &targets[3], &targets[4]});
+  start_targets(listed_targets);
+  EXPECT_THAT(run_admin(kRevokeCommand).get_status().get_message(), HasSubstr("recovery missed"));
+}
+
 TEST_F(DivergedGroupTest, ResentRecoveryNamesTheOutdatedVolumes) {
   constexpr auto kCommand = "idempotency_key: 7 recover_metadata { allow_missing_targets: true }";
   start_targets(outdated_targets);
@@ -174,6 +192,27 @@ TEST_F(DivergedGroupTest, ResentRecoveryNamesTheOutdatedVolumes) {
   simulation.run_for(10s);
   EXPECT_THAT(expect_admin(kCommand).message(),
               testing::AllOf(HasSubstr("already recovered"), HasSubstr("may be outdated: v")));
+}
+
+using KnownIssueOfForcedRecovery = DivergedGroupTest;
+
+TEST_F(KnownIssueOfForcedRecovery, SettingThatOnlyTheMissingDrivesHaveIsKept) {
+  recover_on(current_targets);
+  expect_admin("update_volume { name: 'v' is_protected: true }");
+  stop_all_processes();
+  ASSERT_THAT(recover_on(outdated_targets), HasSubstr("may be outdated: v"));
+  const bool is_protected = show_volume("v").volume().volume().is_protected();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_protected), "is_protected");
+}
+
+TEST_F(KnownIssueOfForcedRecovery, OtherDriveOfADivergedShardIsUsed) {
+  continue_on_outdated_targets(kAcceptCommand);
+  second->drives.push_back({.uuid = "blank-drive", .capacity_bytes = drive_bytes});
+  start_targets({second});
+  const pb::ClusterStatus status = get_status();
+  ASSERT_EQ(std::ranges::count(status.problems(), pb::PROBLEM_CAUSE_DRIVE_DIVERGED, &pb::Problem::cause), 1);
+  const bool is_registered = status.DebugString().find("blank-drive") != std::string::npos;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_registered), "is_registered");
 }
 
 TEST_F(DivergedGroupTest, TwoRecoveriesIssueDifferentVolumeIds) {
