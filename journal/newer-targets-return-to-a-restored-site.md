@@ -19,4 +19,5 @@ drives for given up.
 omitted the margin of a metadata recovery, so the leader of a recovered site deleted the newer replicas. An epoch within that margin now proves
 the metadata stale if it has none of the current replicas (`test_recovered_site_does_not_replace_the_data_of_the_newer_targets`).
 
-**Not fixed.** A gap is dropped after 32 further reboots or recoveries.
+**Later finds.** [A gap is dropped](dropped-epoch-gap.md) after 32 further reboots, and the margin's rule
+[trusted a restored mirror](newer-replica-beside-a-restored-mirror.md).

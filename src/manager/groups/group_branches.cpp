@@ -20,36 +20,43 @@ bool starts_branch(const ClusterState& state, const Group& group, const pb::Grou
   return group.stored->is_branch_due || (is_requested_salvage(next) && !continues_salvage);
 }
 
-void add_skipped_epochs(const pb::GroupRecord& active, pb::GroupRecord& next) {
+void add_skipped_epochs(const Group& group, pb::GroupRecord& next) {
+  const pb::GroupRecord& active = group.get_active();
   auto& gaps = *next.mutable_skipped_epochs() = active.skipped_epochs();
   const uint32_t skipped_count = next.epoch() - active.epoch() - 1;
   if (active.epoch() == 0 || skipped_count < kMinEpochGap) return;
   if (gaps.size() >= kMaxGapCount) gaps.erase(gaps.begin());
-  pb::EpochInterval& gap = *gaps.Add();
+  pb::EpochGap& gap = *gaps.Add();
   gap.set_first_epoch(active.epoch() + 1);
   gap.set_last_epoch(next.epoch() - 1);
+  if (group.awaits_recovery_gap()) *gap.mutable_recovered_epochs() = group.stored->recovered_epochs;
+}
+
+// A drive that a recovery has missed can have an epoch within its margin that has acknowledged no write: one
+// in which it served alone, or one that a reporting replica had installed but not activated.
+bool may_be_harmless(const pb::GroupRecord& record, const pb::EpochGap& margin, const pb::GroupRecord& other) {
+  const pb::RecoveredEpochs& recovered = margin.recovered_epochs();
+  const bool is_unreported = margin.has_recovered_epochs() && other.epoch() > recovered.last_reported_epoch();
+  if (other.replicas_size() < 2) return !is_unreported || !recovered.have_all_replicas_reported();
+  return !is_unreported && std::ranges::any_of(other.replicas(), [&](const pb::Replica& replica) {
+    return find_replica(record, replica.drive_uuid()) != nullptr;
+  });
 }
 
 }  // namespace
 
 bool has_used_skipped_epoch(const pb::GroupRecord& record, const pb::GroupRecord& other) {
   const auto& other_gaps = other.skipped_epochs();
-  return std::ranges::any_of(record.skipped_epochs(), [&](const pb::EpochInterval& gap) {
-    // Within a recovery's margin, an epoch with a reporting replica has acknowledged no write.
+  return std::ranges::any_of(record.skipped_epochs(), [&](const pb::EpochGap& gap) {
     const bool is_margin = gap.last_epoch() - gap.first_epoch() + 1 >= kMinEpochMargin;
-    const auto is_shared = [&](const pb::Replica& replica) {
-      return find_replica(record, replica.drive_uuid()) != nullptr;
-    };
-    if (is_margin && (other.epoch() > gap.last_epoch() || other.replicas_size() < 2 ||
-                      std::ranges::any_of(other.replicas(), is_shared)))
-      return false;
+    if (is_margin && (other.epoch() > gap.last_epoch() || may_be_harmless(record, gap, other))) return false;
     if (other.epoch() <= gap.last_epoch()) return other.epoch() >= gap.first_epoch();
     // A manager of an earlier release drops both lists.
     const bool may_have_dropped_gap =
         other.first_listed_branch_epoch() == 0 || other.first_listed_branch_epoch() > gap.first_epoch() ||
         (other_gaps.size() == kMaxGapCount && other_gaps[0].first_epoch() > gap.last_epoch());
     return !may_have_dropped_gap &&
-           std::ranges::count(other_gaps, gap.last_epoch(), &pb::EpochInterval::last_epoch) == 0;
+           std::ranges::count(other_gaps, gap.last_epoch(), &pb::EpochGap::last_epoch) == 0;
   });
 }
 
@@ -61,7 +68,7 @@ bool may_have_used_dropped_gap(const pb::GroupRecord& record, const pb::GroupRec
 void add_branches(ClusterState& state, const Group& group, pb::GroupRecord& next) {
   const pb::GroupRecord& active = group.get_active();
   auto& branches = *next.mutable_branches() = active.branches();
-  add_skipped_epochs(active, next);
+  add_skipped_epochs(group, next);
   // A manager of an earlier release drops the list.
   next.set_first_listed_branch_epoch(
       active.first_listed_branch_epoch() == 0 ? active.epoch() + 1 : active.first_listed_branch_epoch());

@@ -106,6 +106,7 @@ class MetadataBuilder {
         group.set_is_missing(true);
       group.set_is_unproven(referenced_group_ids_.contains(id) && !evidence.is_proven(group.active()));
       if (group.is_unproven()) group.set_required_proof(evidence.get_required_proof(group.active()));
+      store_recovered_epochs(group);
       restore_source_histories(group);
       restore_unknown_tails(group);
       cluster_.set_last_group_id(std::max(cluster_.last_group_id(), id));
@@ -358,6 +359,16 @@ class MetadataBuilder {
       }
       offset_bytes += get_extent_bytes(extent);
     }
+  }
+
+  // Precondition: last_epoch has no margin yet.
+  void store_recovered_epochs(pb::StoredGroup& group) const {
+    if (group.active().epoch() == 0) return;
+    pb::RecoveredEpochs& epochs = *group.mutable_recovered_epochs();
+    epochs.set_last_reported_epoch(group.last_epoch());
+    epochs.set_have_all_replicas_reported(std::ranges::all_of(
+        group.active().replicas(),
+        [this](const pb::Replica& replica) { return drive_uuids_.contains(replica.drive_uuid()); }));
   }
 
   // Only a proven group shows that the record of its volume is current. Without one, a resize that seems

@@ -84,6 +84,7 @@ void load_group(pb::StoredGroup& record, ClusterState& state) {
   metadata.required_proof = record.required_proof();
   metadata.is_branch_due = record.is_branch_due();
   metadata.has_unknown_branch = record.has_unknown_branch();
+  metadata.recovered_epochs = record.recovered_epochs();
   group.disputed_epoch = metadata.disputed_epoch = record.disputed_epoch();
   group.is_epoch_disputed = record.disputed_epoch() != 0;
   group.unrepaired_volume_ids.insert(group.get_active().unrepaired_volume_ids().begin(),
@@ -150,6 +151,7 @@ pb::StoredGroup make_stored_group(const Group& group) {
   record.set_is_branch_due(group.stored->is_branch_due);
   record.set_has_unknown_branch(group.stored->has_unknown_branch);
   record.set_disputed_epoch(group.stored->disputed_epoch);
+  if (group.awaits_recovery_gap()) *record.mutable_recovered_epochs() = group.stored->recovered_epochs;
   *record.mutable_mirrored_writes() = group.stored->mirrored_writes;
   record.mutable_unmirrored_writes()->Add(group.stored->unmirrored_writes.begin(),
                                           group.stored->unmirrored_writes.end());

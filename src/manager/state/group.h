@@ -70,6 +70,7 @@ struct GroupMetadata {
   bool is_branch_due = false;
   bool has_unknown_branch = false;
   uint32_t disputed_epoch = 0;
+  pb::RecoveredEpochs recovered_epochs;
   bool accepts_torn_blocks = false;
   Drive* move_source = nullptr;
   Drive* move_destination = nullptr;
@@ -131,6 +132,10 @@ struct Group {
   bool has_data() const { return !volumes.empty() && (get_active().epoch() != 0 || stored->is_missing); }
   Epoch get_active_epoch() const { return Epoch{get_active().epoch()}; }
   bool needs_epoch() const { return is_epoch_requested || stored->last_epoch != get_active().epoch(); }
+  // No epoch has been activated since a metadata recovery.
+  bool awaits_recovery_gap() const {
+    return get_active().epoch() != 0 && stored->recovered_epochs.last_reported_epoch() >= get_active().epoch();
+  }
   bool is_blocked_by_dispute() const { return is_epoch_disputed && !is_salvage_requested; }
   bool is_waiting_for_cold_start() const { return replica_wait && replica_wait->is_cold_start; }
   ReplicaAssignment* find_assignment(std::string_view drive_uuid);

@@ -195,6 +195,61 @@ TEST_F(RestoredMetadataTest, RefusedRecoveryOfUnknownVolumesKeepsTheMetadataInUs
   EXPECT_TRUE(managers[0].manager->is_leader());
 }
 
+// The drives are restored from images, and the metadata is recovered from them.
+class RecoveredSiteTest : public QuorumTest {
+ protected:
+  // An added target replaces `second`. Then all processes stop, and the other targets are restored.
+  void restore_site_after_replacement(int target_count) {
+    start(target_count);
+    simulation.run_for(5s);
+    std::vector<std::tuple<StubTarget*, TargetImage, pb::TargetList>> images;
+    for (StubTarget& target : targets) images.emplace_back(&target, target, target.target_list);
+    for (const StubTarget* target : list_targets_without_replicas())
+      EXPECT_OK(change_target(target->name, "DRAIN").get_status());
+    newer_target = &add_target();
+    newer_target->start();
+    simulation.run_for(5s);
+    set_copies_completing(true);
+    EXPECT_OK(change_target(second->name, "DRAIN").get_status());
+    simulation.run_for(60s);
+    EXPECT_THAT(describe_replicas(), testing::UnorderedElementsAre(first->name, newer_target->name));
+    crash_manager(0);
+    newer_target->crash();
+    for (const auto& [target, image, target_list] : images) {
+      image.reboot(*target);
+      target->target_list = target_list;
+    }
+    metadata.content.clear();
+  }
+  void expect_refusal_after_recovery_and_return() {
+    start_manager_process(0);
+    simulation.run_for(10s);
+    expect_admin("recover_metadata {}");
+    simulation.run_for(10s);
+    ASSERT_TRUE(complete_copies());
+    newer_target->start();
+    simulation.run_for(30s);
+    EXPECT_EQ(newer_target->count_replicas(), 1);
+    EXPECT_FALSE(managers[0].manager->is_leader());
+    EXPECT_THAT(run_admin("recover_metadata {}").get_status().get_message(),
+                testing::AllOf(HasSubstr("take out or format"), HasSubstr(newer_target->name)));
+  }
+
+  StubTarget* newer_target = nullptr;
+};
+
+TEST_F(RecoveredSiteTest, NewerReplicaWhoseMirrorWasRestoredIsKept) {
+  restore_site_after_replacement(2);
+  expect_refusal_after_recovery_and_return();
+}
+
+TEST_F(RecoveredSiteTest, NewerReplicaThatHasServedAloneIsKept) {
+  restore_site_after_replacement(3);
+  auto& replicas = *newer_target->drives[0].replicas.begin()->second.mutable_active_record()->mutable_replicas();
+  replicas.erase(std::ranges::find(replicas, first->name, &pb::Replica::target_name));
+  expect_refusal_after_recovery_and_return();
+}
+
 // A group record lists only its last 32 gaps, and the metadata its last 32 terms.
 class RebootedSiteTest : public QuorumTest {
  protected:
