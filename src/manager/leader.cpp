@@ -38,6 +38,8 @@ constexpr size_t kMaxOutstandingRequestsPerPeer = 1 << 16;
 constexpr Duration kStalenessDetectionTime = 3s;
 constexpr Duration kRegistrationBatchTime = 2s;
 constexpr Duration kContactTimeout = 10s;
+// After this time without an acknowledgement, TCP sends only retransmissions.
+constexpr Duration kOneWayCutDetectionTime = 1s;
 constexpr Duration kSlowCommitTime = 2s;
 // A node may start before the targets. Below kRequestTimeout, so that it learns the cause.
 constexpr Duration kVerificationTimeout = 20s;
@@ -56,6 +58,23 @@ DriveList list_drives(ClusterState& state) {
   DriveList drives;
   for (auto& [uuid, drive] : state.drives) drives.push_back(&drive);
   return drives;
+}
+
+// C1: IO needs every replica of a group, so one that has voted for `revision` enforces it.
+bool may_serve_without(const Shard& shard, uint64_t revision) {
+  const auto has_voted = [&](const Target& target) {
+    return std::ranges::any_of(
+        target.shards, [&](const auto& entry) { return entry.second->vote.stored_revision >= revision; });
+  };
+  const auto lacks_vote = [&](const auto& entry) {
+    return entry.second->has_data() &&
+           std::ranges::none_of(entry.second->assignments, [&](const ReplicaAssignment& assignment) {
+             return assignment.replica != nullptr && has_voted(*assignment.drive->target);
+           });
+  };
+  return !has_voted(*shard.target) && std::ranges::any_of(shard.drives, [&](const Drive* drive) {
+    return drive->is_reachable() && std::ranges::any_of(drive->groups, lacks_vote);
+  });
 }
 
 class Leader final : public TermHandler {
@@ -334,15 +353,39 @@ class Leader final : public TermHandler {
     return state_.cluster->may_lack_volumes() || !state_.diverged_shards.empty();
   }
 
-  // The status then lists every target that an earlier message has missed as down.
-  Task<> wait_for_contact_or_silence() {
+  // Waits until each target has answered or is down in the status, and none that is up may serve IO without
+  // `revision`. Returns the names of the others at the timeout.
+  Task<std::set<std::string>> wait_for_receipt_or_silence(uint64_t revision) {
     const TimePoint start_time = state_.get_time();
-    const auto is_undecided = [&](const auto& entry) {
-      return !entry.second.is_silent && entry.second.last_contact_time < start_time;
+    // Heartbeats continue briefly after a one-way cut. Only a vote proves the receipt, and level 1 has none.
+    const bool has_votes = state_.get_feature_level() >= FeatureLevel::kLevel2;
+    const TimePoint contact_time = has_votes ? start_time : start_time + kOneWayCutDetectionTime;
+    const auto is_undecided = [&](const Shard& shard) {
+      return !shard.is_silent &&
+             (shard.last_contact_time < contact_time || (has_votes && may_serve_without(shard, revision)));
     };
-    while (std::ranges::any_of(state_.shards, is_undecided) &&
-           state_.get_time() < start_time + kContactTimeout)
+    for (;;) {
+      std::set<std::string> names;
+      for (const auto& [id, shard] : state_.shards) {
+        if (is_undecided(shard)) names.insert(shard.target->get_name());
+      }
+      if (names.empty() || state_.get_time() >= start_time + kContactTimeout) co_return names;
       co_await sleep_for(context_.environment, kTickInterval);
+    }
+  }
+
+  // The reply of an incomplete revocation gets a problem, or is an error if the sender would ignore that.
+  Task<Status> wait_for_revocation(const pb::AdminRequest& request, uint64_t revision,
+                                   pb::AdminReply& reply) {
+    const std::set<std::string> names = co_await wait_for_receipt_or_silence(revision);
+    if (!names.empty()) {
+      reply.set_message(
+          fmt::format("the revocation is stored, but may not have reached {}; repeat the command",
+                      fmt::join(names, ", ")));
+      reply.mutable_status()->add_problems()->set_description(reply.message());
+    }
+    if (request.accepts_incomplete_revocation()) co_return Status();
+    co_return names.empty() ? check_revocation_reach() : Status(ErrorCode::kUnavailable, reply.message());
   }
 
   Status check_revocation_reach() {
@@ -397,11 +440,10 @@ class Leader final : public TermHandler {
     }
     volume_service_.expand_volume_summary(*reply);
     status_.add_used_bytes(*reply);
+    const uint64_t next_revision = state_.cluster->revision() + 1;
     TWINBLOCK_CO_RETURN_IF_ERROR(co_await wait_until_recoverable(request));
-    if (request.has_revoke_credential()) {
-      co_await wait_for_contact_or_silence();
-      if (!request.accepts_incomplete_revocation()) TWINBLOCK_CO_RETURN_IF_ERROR(check_revocation_reach());
-    }
+    if (request.has_revoke_credential())
+      TWINBLOCK_CO_RETURN_IF_ERROR(co_await wait_for_revocation(request, next_revision, *reply));
     pb::ControlMessage message;
     *message.mutable_admin_reply() = std::move(*reply);
     co_return message;

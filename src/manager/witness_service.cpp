@@ -62,19 +62,22 @@ Task<Result<pb::AdminReply>> WitnessService::stop_cluster() {
   }
   size_t sealed_count = 0;
   std::set<std::string_view> unsealed_targets;
+  std::set<std::string_view> unresponsive_targets;  // The silence timeout can exceed kSealTimeout.
   for (const auto& [uuid, drive] : state_.drives) {
     if (has_final_witness(drive, drive.stored->incarnation())) {
       ++sealed_count;
     } else {
       unsealed_targets.insert(drive.target->get_name());
+      if (awaited_incarnations.contains(uuid)) unresponsive_targets.insert(drive.target->get_name());
     }
   }
   std::string message = fmt::format("{} of {} drives are sealed", sealed_count, state_.drives.size());
   // A majority that has restarted behind a partition would fail the groups over when it returns.
   const size_t absent_count = std::ranges::count_if(state_.targets, [&](const auto& entry) {
     return unsealed_targets.contains(entry.first) &&
-           std::ranges::all_of(entry.second.shards,
-                               [](const auto& shard) { return shard.second->is_silent; });
+           (unresponsive_targets.contains(entry.first) ||
+            std::ranges::all_of(entry.second.shards,
+                                [](const auto& shard) { return shard.second->is_silent; }));
   });
   if (2 * absent_count > state_.targets.size() ||
       std::ranges::any_of(state_.groups, [](const auto& entry) { return may_serve_io(entry.second); })) {

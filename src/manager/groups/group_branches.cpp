@@ -34,7 +34,8 @@ void add_skipped_epochs(const Group& group, pb::GroupRecord& next) {
 
 // A drive that a recovery has missed can have an epoch within its margin that has acknowledged no write: one
 // in which it served alone, or one that a reporting replica had installed but not activated.
-bool may_be_harmless(const pb::GroupRecord& record, const pb::EpochGap& margin, const pb::GroupRecord& other) {
+bool may_be_harmless(const pb::GroupRecord& record, const pb::EpochGap& margin,
+                     const pb::GroupRecord& other) {
   const pb::RecoveredEpochs& recovered = margin.recovered_epochs();
   const bool is_unreported = margin.has_recovered_epochs() && other.epoch() > recovered.last_reported_epoch();
   if (other.replicas_size() < 2) return !is_unreported || !recovered.have_all_replicas_reported();

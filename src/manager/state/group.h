@@ -134,7 +134,8 @@ struct Group {
   bool needs_epoch() const { return is_epoch_requested || stored->last_epoch != get_active().epoch(); }
   // No epoch has been activated since a metadata recovery.
   bool awaits_recovery_gap() const {
-    return get_active().epoch() != 0 && stored->recovered_epochs.last_reported_epoch() >= get_active().epoch();
+    return get_active().epoch() != 0 &&
+           stored->recovered_epochs.last_reported_epoch() >= get_active().epoch();
   }
   bool is_blocked_by_dispute() const { return is_epoch_disputed && !is_salvage_requested; }
   bool is_waiting_for_cold_start() const { return replica_wait && replica_wait->is_cold_start; }

@@ -245,7 +245,8 @@ TEST_F(RecoveredSiteTest, NewerReplicaWhoseMirrorWasRestoredIsKept) {
 
 TEST_F(RecoveredSiteTest, NewerReplicaThatHasServedAloneIsKept) {
   restore_site_after_replacement(3);
-  auto& replicas = *newer_target->drives[0].replicas.begin()->second.mutable_active_record()->mutable_replicas();
+  auto& replicas =
+      *newer_target->drives[0].replicas.begin()->second.mutable_active_record()->mutable_replicas();
   replicas.erase(std::ranges::find(replicas, first->name, &pb::Replica::target_name));
   expect_refusal_after_recovery_and_return();
 }
