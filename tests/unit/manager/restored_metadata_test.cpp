@@ -203,6 +203,7 @@ class RecoveredSiteTest : public QuorumTest {
     start(target_count);
     simulation.run_for(5s);
     std::vector<std::tuple<StubTarget*, TargetImage, pb::TargetList>> images;
+    images.reserve(targets.size());
     for (StubTarget& target : targets) images.emplace_back(&target, target, target.target_list);
     for (const StubTarget* target : list_targets_without_replicas())
       EXPECT_OK(change_target(target->name, "DRAIN").get_status());
