@@ -210,7 +210,7 @@ A seed replays only at its commit. The suffix D stands for `--destroy-data`.
 | 9100113273D | 80189ac | continuity | Mistake of the simulator. Overlapping writes were in flight when a serving epoch marked their block as lost. The oracle expected that only of a merge or salvage. | oracle fixed; passes with it |
 | 9400048310 | ea3c42b | G4 | Product bug. A node knew an epoch that no replica had activated when the metadata was lost. One replica was destroyed, so the dispute lasted, and the salvage lost the blocks of the intact one. | [fixed](unused-epoch-lost-a-group.md) |
 | 9500027620D | ea3c42b | G4 | The same, with a rolled-back replica. | [fixed](unused-epoch-lost-a-group.md) |
-| 9400085798 | ea3c42b | G4 | A volume is missing after a forced recovery without a destroyed target and a failed drive. | not traced |
+| 9400085798 | ea3c42b | G4 | Mistake of the simulator. A forced recovery missed the volume, whose intact replica then returned and was kept. The operator did not repeat the refused second recovery with `--allow-missing-targets`, as the refusal advised. | operator fixed; passes with it |
 | 9400044240 | ea3c42b | continuity | Mistake of the simulator. The resend of an overwritten write got `EIO` after the manager had granted another node a read-only attachment, whose attach returned 50 ms later. The oracle counted such an attachment only for a shared export. | oracle fixed; passes with it; `AttachOfAnotherNodeCountsAsARead` |
 | 9600034408 | ea3c42b | healing | Product bug. An automatic salvage without a handover could not prove a version from before a restart of all replicas. The mirror then returned from a power loss, and needed `confirm-drives`. | [open](crash-before-the-handover.md); `KnownIssueOfSkippedHandover` |
 | 9500009015D | ea3c42b | healing | Mistake of the simulator. A node lost power with a block lock, and F2 fenced it 7.7 s later, after an outage of the group. The health was `ok` meanwhile, so the service check ran, and an NVMe host reached its timeout of 1 s behind that lock. The run passes if the check waits. | oracle unchanged; `WriteBehindTheLockOfAStoppedNodeSucceedsAfterAManagerRestart` |
