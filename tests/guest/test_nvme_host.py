@@ -26,13 +26,18 @@ def test_xfs_overwrites_its_large_folios_on_a_local_export(image, cluster, node)
     )
 
 
-@pytest.mark.extended
-def test_command_that_waits_for_a_limit_outlasts_the_default_timeout(cluster, start_nodes):
+def attach_with_udev_rule(cluster, start_nodes, default_timeout_seconds):
     (node,) = start_nodes(1, SystemdNode)
     node.start_daemon()
-    node.run_script("echo 1 >/sys/module/nvme_core/parameters/io_timeout")
+    node.run_script(f"echo {default_timeout_seconds} >/sys/module/nvme_core/parameters/io_timeout")
     device = node.attach_device(cluster.create_volume("volume"), "nvme-tcp")
     node.run_script("udevadm settle")
+    return node, device
+
+
+@pytest.mark.extended
+def test_command_that_waits_for_a_limit_outlasts_the_default_timeout(cluster, start_nodes):
+    node, device = attach_with_udev_rule(cluster, start_nodes, default_timeout_seconds=1)
     cluster.run("volume", "update", "volume", bandwidth_limit="64K")
     node.run_script(f"dd if=/dev/urandom of={device} bs=1M count=2 oflag=direct")
     assert "error recovery" not in node.run_script("dmesg")
@@ -40,12 +45,9 @@ def test_command_that_waits_for_a_limit_outlasts_the_default_timeout(cluster, st
 
 # Not strict: on a slow machine, the read may start only after the disconnect.
 @known_issue("Linux ends the commands of a controller that it deletes only at their timeout", is_strict=False)
+@pytest.mark.extended
 def test_read_ends_although_the_daemon_crashes_during_a_disconnect(cluster, start_nodes):
-    (node,) = start_nodes(1, SystemdNode)
-    node.start_daemon()
-    node.run_script("echo 8 >/sys/module/nvme_core/parameters/io_timeout")
-    device = node.attach_device(cluster.create_volume("volume"), "nvme-tcp")
-    node.run_script("udevadm settle")
+    node, device = attach_with_udev_rule(cluster, start_nodes, default_timeout_seconds=8)
     cluster.run("volume", "update", "volume", bandwidth_limit="16K")
     node.start_job("reader", f"dd if={device} of=/dev/null bs=1M count=8 iflag=direct")
     node.run_script("sleep 2")
