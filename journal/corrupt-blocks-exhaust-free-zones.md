@@ -28,9 +28,7 @@ mirrors with 4% corrupt blocks: in 5 of 32 runs a drive ran out of log space and
 `RecurringCorruptionTest.FullDriveKeepsLogSpaceForRecords` fails with that change. It corrupts another 4% before each restart, because in the store alone a single corruption
 did not show the failure.
 
-The sweep for that test, by a model, showed that the undone change was not the only cause (`KnownIssueOfRecurringCorruption`). In 23 of 96 runs on drives that were 97 or 100% full,
-a record no longer fitted, always with recurring corruption. At least 28% of the blocks were corrupt by then. Either every log zone was retained and every slot zone had damage, or the metadata, probably the damage marks,
-had outgrown the space for checkpoints. Keeping another zone free would take space from the repairs of drives that are already full, so that is open.
+The undone change was [not the only cause](corrupt-drive-without-log-space.md).
 
 ## Tests
 

@@ -8,7 +8,8 @@ those blocks failed too.
 **Cause.** A full drive [retains the zone](corrupt-blocks-exhaust-free-zones.md) of each block that evacuation cannot copy. The repairs that free those zones began up to 5 s later,
 and no write waited for them. An overwrite may use the reserve of those repairs, but it looked up its block only on a drive without any free capacity.
 
-**Fix.** A write that finds no space beside retained zones waits for up to 2 s after new damage, and the damaged blocks are reported within 200 ms.
+**Fix.** A write that finds no space beside retained zones waits for up to 2 s, and the damaged blocks are reported within 200 ms.
+A wait that frees no zone is not repeated. At first each new damage started one, which delayed the reads of a drive with mass corruption.
 A write of one block is looked up whenever a zone is retained.
 
 **Wrong guess.** The wait alone still failed in 4 of 24 runs. The scrub's read spans the rest of a segment, and queued behind the waiting write, with the repairs behind it.

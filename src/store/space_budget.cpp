@@ -118,7 +118,19 @@ bool SpaceBudget::has_free_space(const SpaceRequest& request, uint32_t log_zone_
   if (log_zone_count > 0 && zones_.get_free_zone_count() < log_zone_count + count_kept_zones(request)) {
     return false;
   }
+  // Beside damage, a zone with data may never be freed. Control entries need one free zone to leave the last
+  // such zone, and one more to alternate between zones without data.
+  if (request.data_block_count > 0 && !map_.get_damage_marks().is_empty() &&
+      zones_.get_free_zone_count() < log_zone_count + to_integer(request.space_class) + 1) {
+    return false;
+  }
   return get_spare_slot_count(request) >= static_cast<int64_t>(log_zone_count * slots_per_zone_);
+}
+
+bool SpaceBudget::has_space_for_one_checkpoint(const SpaceRequest& request, uint32_t log_zone_count) const {
+  return zones_.get_free_zone_count() >= log_zone_count &&
+         zones_.get_free_slot_count() >=
+             log_zone_count * slots_per_zone_ + reserved_slot_count + get_metadata_bound(request.entry_count);
 }
 
 int64_t SpaceBudget::get_spare_zone_count() const {

@@ -1,7 +1,8 @@
 // Decides what fits on the drive, and how much space the log may take before it is reclaimed.
 //
 // Every admitted entry keeps this invariant: the free slots and the metadata slots together can hold two
-// checkpoints of the largest possible size. A checkpoint can therefore always be written.
+// checkpoints of the largest possible size. A checkpoint can therefore always be written. Only a control
+// entry that could otherwise never be admitted may leave less.
 #pragma once
 
 #include "store/block_store.h"
@@ -39,6 +40,8 @@ class SpaceBudget {
 
   // Whether the request keeps the invariant, if it makes the log take `log_zone_count` more zones.
   bool has_free_space(const SpaceRequest& request, uint32_t log_zone_count) const;
+  // Whether one checkpoint still fits after the request, which is less than the invariant demands.
+  bool has_space_for_one_checkpoint(const SpaceRequest& request, uint32_t log_zone_count) const;
   // False only if a restart finds the file system fuller than it was.
   bool can_write_checkpoint() const { return zones_.get_free_slot_count() >= get_metadata_bound(0); }
   // How many more zones are free than a data write needs. Negative if it would have to wait.

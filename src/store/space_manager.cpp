@@ -66,14 +66,23 @@ bool SpaceManager::can_append(const SpaceRequest& request) const {
   return !is_throttled && has_free_space(request);
 }
 
-// Repairs free the retained zones. Only new damage starts a wait, because a block may have no intact copy.
+// A drive opens, joins an epoch and deletes a volume only with a control entry. The zones of such entries
+// hold no data, so the next checkpoint frees them. A file that can grow waits for its file system instead.
+bool SpaceManager::may_use_checkpoint_reserve(const SpaceRequest& request) const {
+  return request.space_class == SpaceClass::kControl && !state_.zones.has_unbacked_zone() &&
+         state_.budget.has_space_for_one_checkpoint(request,
+                                                    state_.log.count_required_zones(request.entry_count, 0));
+}
+
+// Repairs free the retained zones. A wait that frees none is not repeated, because repairs may be impossible.
 // The repairs use the turn of kWithoutData, so that class must not wait.
 bool SpaceManager::should_await_repairs(const SpaceRequest& request, TimePoint start_time) {
   if (request.space_class != SpaceClass::kData || state_.zones.get_retained_zone_count() == 0) return false;
   const TimePoint now = state_.environment.get_time();
-  const uint64_t damage_count = state_.counters.damaged_block_count;
-  if (std::exchange(awaited_damage_count_, damage_count) != damage_count)
+  if (awaited_zone_count_ == 0) {
+    awaited_zone_count_ = state_.zones.get_retained_zone_count();
     repair_deadline_ = now + kMaxRepairWait;
+  }
   return now < std::min(repair_deadline_, start_time + kMaxRepairWait);
 }
 
@@ -104,6 +113,7 @@ Task<Status> SpaceManager::wait_for_free_space(SpaceRequest request) {
 
       if (ineffective_checkpoint_count_ >= kMaxIneffectiveCheckpointCount &&
           (finished_checkpoint_count_ > first_checkpoint + 1 || state_.log.get_tail_bytes() == 0)) {
+        if (may_use_checkpoint_reserve(request)) break;
         if (!should_await_repairs(request, start_time)) {
           mark_coverage("store_out_of_space");
           co_return make_error(
@@ -214,6 +224,7 @@ Task<> SpaceManager::write_checkpoints() {
     ineffective_checkpoint_count_ =
         has_freed_space || !is_space_short ? 0 : ineffective_checkpoint_count_ + 1;
     ++finished_checkpoint_count_;
+    if (state_.zones.get_retained_zone_count() < awaited_zone_count_) awaited_zone_count_ = 0;
     update_limits();
     state_.space_changes.notify_all();
     const TimePoint end = state_.environment.get_time();

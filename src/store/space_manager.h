@@ -16,7 +16,7 @@ class SpaceManager {
   bool has_free_space(const SpaceRequest& request) const;
   // Whether the request can be appended to the log now.
   bool can_append(const SpaceRequest& request) const;
-  // Returns once can_append(request) holds. Fails with kNoSpace if reclaiming cannot free space.
+  // Returns once the request may be appended. Fails with kNoSpace if reclaiming cannot free space.
   Task<Status> wait_for_free_space(SpaceRequest request);
   Task<> wait_for_background_space();
   // Makes the budget count two copies of each checkpoint, unless that would break its invariant.
@@ -38,6 +38,7 @@ class SpaceManager {
   bool is_awaiting_repairs() const { return state_.environment.get_time() < repair_deadline_; }
 
  private:
+  bool may_use_checkpoint_reserve(const SpaceRequest& request) const;
   bool should_await_repairs(const SpaceRequest& request, TimePoint start_time);
   bool is_tail_above(uint64_t limit_factor, uint64_t slack_bytes = 0) const;
   bool is_idle_checkpoint_due() const;
@@ -68,7 +69,7 @@ class SpaceManager {
   std::vector<SpaceRequest> blocked_requests_;  // They wait for the file to grow.
   TimePoint next_idle_checkpoint_time_;
   TimePoint repair_deadline_ = TimePoint::min();
-  std::optional<uint64_t> awaited_damage_count_;  // Of damaged blocks, when repair_deadline_ was set.
+  uint32_t awaited_zone_count_ = 0;  // The retained zones when repair_deadline_ was set, or 0 after progress.
   int idle_period_count_ = 0;
   std::array<Semaphore, 3> admission_turns_;  // By SpaceClass.
   WaitQueue checkpoint_requests_;

@@ -46,6 +46,7 @@ class BlockMap {
   const TornBlockList& get_torn_blocks() const { return torn_blocks_; }
   TornBlockList& get_torn_blocks() { return torn_blocks_; }
   DamageMarks& get_damage_marks() { return damage_marks_; }
+  const DamageMarks& get_damage_marks() const { return damage_marks_; }
   const ReplacedExtents& get_replaced_extents() const { return replaced_extents_; }
   LostPageList& get_lost_pages() { return lost_pages_; }
   // See BlockStore::list_loss_hints(). A checkpoint saves them as a record with kLossHintsKey.

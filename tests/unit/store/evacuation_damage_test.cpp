@@ -133,11 +133,11 @@ class RecurringCorruptionTest : public testing::Test, public StoreHarness {
       if (!try_write({block, 1, ++version}).is_ok() && index > 10) return;
     }
   }
-  // Corrupts another 4% of the blocks before each restart. Returns whether records fit after all of them.
-  bool can_store_records_after_restarts(uint32_t restart_count) {
+  // Corrupts one in `stride` blocks before each restart. Returns whether records fit after all of them.
+  bool can_store_records_after_restarts(uint32_t restart_count, uint32_t stride = 25) {
     simulation.run_for(5s);
     for (uint32_t first_block = 0; first_block < restart_count; ++first_block) {
-      for (uint32_t block = first_block; block < block_count; block += 25) {
+      for (uint32_t block = first_block % stride; block < block_count; block += stride) {
         if (!read(block).data.empty()) disk->flip_bit(disk->statistics.last_read_offset_bytes);
       }
       try_random_overwrites(220);
@@ -159,12 +159,30 @@ TEST_F(RecurringCorruptionTest, FullDriveKeepsLogSpaceForRecords) {
   EXPECT_TRUE(can_store_records_after_restarts(20));
 }
 
-using KnownIssueOfRecurringCorruption = RecurringCorruptionTest;
-
-TEST_F(KnownIssueOfRecurringCorruption, OverwrittenDriveKeepsLogSpaceForRecords) {
+TEST_F(RecurringCorruptionTest, OverwrittenDriveKeepsAFreeZoneForRecords) {
   fill_drive(97);
   try_random_overwrites(block_count);
-  const bool has_log_space = can_store_records_after_restarts(20);
+  EXPECT_TRUE(can_store_records_after_restarts(20));
+}
+
+TEST_F(RecurringCorruptionTest, RecordsAndDeletionsFitAfterDamageMarksHaveTakenTheMargins) {
+  fill_drive(100);
+  try_random_overwrites(block_count);
+  ASSERT_TRUE(can_store_records_after_restarts(6));
+  for (uint32_t block = 0; block < block_count; ++block) read(block);
+  for (int count = 0; count < 100; ++count) {
+    if (count % 25 == 0) restart();
+    ASSERT_TRUE(simulation.run_task(store->put_record("key", std::string(8000, 'x'))).is_ok()) << count;
+  }
+  EXPECT_TRUE(simulation.run_task(store->delete_segments(kSegment.group_id, {})).is_ok());
+  EXPECT_TRUE(try_write({0, 64, ++version}).is_ok());
+}
+
+using KnownIssueOfRecurringCorruption = RecurringCorruptionTest;
+
+TEST_F(KnownIssueOfRecurringCorruption, RecordsFitAfterAllBlocksAreCorrupt) {
+  fill_drive(100);
+  const bool has_log_space = can_store_records_after_restarts(20, 8);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_log_space), "has_log_space");
 }
 

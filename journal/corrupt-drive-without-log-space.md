@@ -1,0 +1,20 @@
+# A full, corrupt drive had no log space for records, and did not open
+
+**Found by** a tester, which is a model, on real processes, and by a model's sweep of the store.
+
+**Symptom.** A full drive with 10 to 45% corrupt blocks was restarted a few times under load. It then could not store a record, which an epoch, an opening and a deletion need.
+Blocks whose only intact copy it held were lost.
+
+**Causes**, both traced. Repairs put data into the last log zones, which evacuation could not free, until no zone was free. Or damage marks raised the bound of
+a checkpoint by more than the one zone that is kept for records, so that a record could not start a zone although several were free.
+
+**Fix.** While any block is marked, a write with data leaves two zones free, or three if it replaces no damaged block. Records then alternate between zones without data,
+which each checkpoint frees. A record that would otherwise fail needs the space of only one checkpoint, not two. Larger margins for all drives were rejected, because
+they would change what fits on intact drives that are already full.
+
+**Tests.** `RecurringCorruptionTest.OverwrittenDriveKeepsAFreeZoneForRecords` and `RecordsAndDeletionsFitAfterDamageMarksHaveTakenTheMargins`.
+
+**Cost.** Writes of a damaged, full drive fail one zone earlier. In that state each record waits for two checkpoints.
+
+**Open.** The drive stays up, but may refuse all overwrites and repairs, and so the reads that need one. In a sweep of 32 small drives, 10 still stored no record, each after
+all of its blocks had been corrupted (`KnownIssueOfRecurringCorruption`).
