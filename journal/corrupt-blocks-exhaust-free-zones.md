@@ -25,7 +25,7 @@ That is open.
 
 **What failed.** The retained zone became a slot zone first, and a later evacuation was to return a zone to the log. A tester, a model, then restarted full
 mirrors with 4% corrupt blocks: in 5 of 32 runs a drive ran out of log space and no longer opened. That is worse than failed overwrites, so the change is undone.
-`RecurringCorruptionTest.FullDriveKeepsLogSpaceForRecords` fails with that change. It corrupts another 4% before each restart, because in the store alone a single corruption
+`RecurringCorruptionTest.FullDriveKeepsLogSpaceForRecords` failed with that change, until the fix below. It corrupts another 4% before each restart, because in the store alone a single corruption
 did not show the failure.
 
 The undone change was [not the only cause](corrupt-drive-without-log-space.md).
