@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "unit/store/store_harness.h"
 
 namespace twinblock {
@@ -62,6 +64,31 @@ TEST(StoreSpace, CopyRestoresSuspectBlocksFromTheReserve) {
   EXPECT_TRUE(harness.has_block(1, 4));
   EXPECT_EQ(harness.try_write({block_count + 8, 1, 5}, kSegment, WriteClass::kBackground).get_code(),
             ErrorCode::kNoSpace);
+}
+
+// Returns whether a copy can restore the blocks of a damaged map page of a full drive.
+bool can_restore_lost_page(bool has_writer_of_new_blocks) {
+  StoreHarness harness(8 * kMiB);
+  const uint32_t block_count = fill_store(harness, 10);
+  harness.simulation.run_for(5s);
+  harness.stop();
+  EXPECT_GT(corrupt_map_page(*harness.disk, 0), 0);
+  harness.restart();
+  const BlockRun lost_run = harness.read(0, block_count, ReadMode::kMetadata).runs.at(0);
+  EXPECT_TRUE(lost_run.has_flag(kRunSuspect));
+  harness.simulation.run_for(5s);
+  for (uint32_t block = block_count; has_writer_of_new_blocks && harness.try_write({block, 1, 11}).is_ok();)
+    ++block;
+  for (uint32_t block = 0; block < lost_run.block_count; ++block) {
+    if (!harness.try_write({block, 1, 10}, kSegment, WriteClass::kCatchUp).is_ok()) return false;
+  }
+  return true;
+}
+
+TEST(KnownIssueOfStoreSpace, NewBlocksLeaveTheSpaceOfALostPageToItsCopy) {
+  ASSERT_TRUE(can_restore_lost_page(false));
+  const bool is_restored = can_restore_lost_page(true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_restored), "is_restored");
 }
 
 TEST(StoreSpace, CatchUpLeavesHalfOfTheReserveToRepairs) {
