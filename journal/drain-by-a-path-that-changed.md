@@ -6,6 +6,9 @@
 
 **Fix.** The command replaces the path by the drive's UUID before it starts the drain. A drive that the status omits during an outage is not drained either.
 
+**Regression.** The first version also resolved the path of a `duplicate`, and so drained its original, as another tester found. `drive remove` and `drive replace`
+had always done that. No command selects a refused drive now (`test_path_of_a_duplicate_does_not_select_its_original`).
+
 **Cost.** One more status request.
 
 **Test.** `test_drain_by_path_follows_its_drive_to_another_path`.

@@ -3,6 +3,7 @@
 import os
 import signal
 
+from frontend_support import run_program
 from harness.machine import wait_until
 from maintenance_support import block_copies, get_config_path, start_with_one_group
 from operations_support import assert_refused, edit_config
@@ -74,3 +75,49 @@ def test_replacement_after_a_swap_can_be_repeated(start_cluster):
     )
     cluster.run(*command, size="256M")
     assert old_uuid not in [drive["uuid"] for drive in cluster.get_target_status("target-1")["drives"]]
+
+
+def test_path_of_a_duplicate_does_not_select_its_original(start_cluster):
+    cluster = start_cluster(targets=3, drives=2, drive_size="256M")
+    first_path, original_path, clone_path, new_path = (
+        cluster.get_drive_path("target-1", number) for number in range(1, 5)
+    )
+    cluster.kill("target-1")
+    run_program("cp", "--sparse=always", original_path, clone_path)
+    edit_config(
+        get_config_path(cluster, "target-1"),
+        drives=[str(path) for path in (first_path, original_path, clone_path)],
+    )
+    cluster.start()
+    wait_until(
+        lambda: sorted(get_drive_states(cluster, "target-1").values()) == ["duplicate", "up", "up"],
+        "the duplicate",
+    )
+    drive_states = get_drive_states(cluster, "target-1")
+    (path,) = (path for path, state in drive_states.items() if state == "duplicate")
+    for command, *arguments in (["drain"], ["remove"], ["replace", new_path, "--size", "256M"]):
+        result = cluster.run("drive", command, "target-1", path, *arguments, check=False)
+        assert result.returncode == 1 and path in result.stderr
+        assert get_drive_states(cluster, "target-1") == drive_states
+
+
+def test_serving_drive_with_the_path_of_a_dead_one_is_no_replacement(start_cluster):
+    cluster = start_cluster(targets=2, drives=2, drive_size="256M")
+    cluster.create_volume("data")
+    dead_path, serving_path = (cluster.get_drive_path("target-1", number) for number in (1, 2))
+    uuids = {drive["path"]: drive["uuid"] for drive in cluster.get_target_status("target-1")["drives"]}
+    cluster.kill("target-1")
+    serving_path.rename(dead_path)
+    edit_config(get_config_path(cluster, "target-1"), drives=[str(dead_path)])
+    cluster.start()
+    wait_until(
+        lambda: any(
+            drive["path"] == str(dead_path) and drive["state"] == "up" and drive["replica_count"] > 0
+            for drive in cluster.get_target_status("target-1")["drives"]
+        ),
+        "the remaining drive",
+    )
+    result = cluster.run(
+        "drive", "replace", "target-1", uuids[str(dead_path)], dead_path, timeout=20, check=False
+    )
+    assert_refused(result, "in use")

@@ -275,7 +275,8 @@ Result<DriveSelection> select_drive(AdminSession& session, const DriveOptions& o
   if (!target.is_ok()) return target.get_status();
   std::vector<pb::DriveStatus> matches;
   std::ranges::copy_if(target->drives(), std::back_inserter(matches), [&](const pb::DriveStatus& drive) {
-    return !drive.uuid().empty() && (drive.uuid() == options.drive || drive.path() == options.drive);
+    return !drive.uuid().empty() && !is_drive_refused(drive) &&
+           (drive.uuid() == options.drive || drive.path() == options.drive);
   });
   if (matches.size() != 1) {
     return make_error(ErrorCode::kNotFound,
@@ -398,11 +399,6 @@ Status remove_drive(const DriveOptions& options, const GlobalOptions& global) {
   return {};
 }
 
-bool is_refused(const pb::DriveStatus& drive) {
-  const std::optional<DriveState> state = parse_drive_state(drive.state());
-  return state == DriveState::kForeign || state == DriveState::kDuplicate || state == DriveState::kMoved;
-}
-
 // The new drive joins before the old one is drained, so the replicas have somewhere to go.
 Status replace_drive(const DriveOptions& options, const GlobalOptions& global) {
   auto session = AdminSession::open(global.cluster_path);
@@ -427,22 +423,26 @@ Status replace_drive(const DriveOptions& options, const GlobalOptions& global) {
   const bool is_new_drive_unused = std::ranges::none_of(status->drives(), [&](const pb::DriveStatus& drive) {
     return has_new_path(drive) && drive.replica_count() != 0;
   });
+  const bool has_drain_started = old_state == DriveState::kDraining || old_state == DriveState::kDrained;
   const bool is_repetition =
-      (old_state == DriveState::kDraining || old_state == DriveState::kDrained || is_new_drive_unused) &&
-      !check_unlisted(*target, new_path).is_ok();
+      (has_drain_started || is_new_drive_unused) && !check_unlisted(*target, new_path).is_ok();
   const auto is_new_drive = [&](const pb::DriveStatus& drive) {
     const std::optional<DriveState> state = parse_drive_state(drive.state());
     return has_new_path(drive) && drive.uuid() != old_drive->drive.uuid() && state != DriveState::kDown &&
-           state != DriveState::kFailed && !is_refused(drive);
+           state != DriveState::kFailed && !is_drive_refused(drive);
   };
   for (const pb::DriveStatus& drive : status->drives()) {
-    if (is_same_path || !has_new_path(drive) || !is_refused(drive)) continue;
+    if (is_same_path || !has_new_path(drive) || !is_drive_refused(drive)) continue;
     return make_error(ErrorCode::kAlreadyExists,
                       "{} is {}; remove it from `drives` in {}, reload {}, and repeat the command", new_path,
                       drive.state(), target->path, options.target_name);
   }
   if (is_same_path) {
-    if (std::ranges::none_of(status->drives(), is_new_drive))
+    // A drive with replicas may only have taken over the device name.
+    const auto is_formatted = [&](const pb::DriveStatus& drive) {
+      return is_new_drive(drive) && (has_drain_started || drive.replica_count() == 0);
+    };
+    if (std::ranges::none_of(status->drives(), is_formatted))
       TWINBLOCK_RETURN_IF_ERROR(format_path(target->config, new_path, options, global));
   } else if (!is_repetition) {
     TWINBLOCK_RETURN_IF_ERROR(format_and_list_drive(target->path, new_path, options, global));

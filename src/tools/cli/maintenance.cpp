@@ -229,7 +229,7 @@ Result<MaintenanceOptions> resolve_drive_path(AdminSession& session, Maintenance
   const pb::TargetStatus* target = find_target_status(*status, options.target_name);
   if (target == nullptr) return options;
   const auto has_path = [&](const pb::DriveStatus& drive) {
-    return drive.path() == options.drive && !drive.uuid().empty();
+    return drive.path() == options.drive && !drive.uuid().empty() && !is_drive_refused(drive);
   };
   if (std::ranges::count_if(target->drives(), has_path) == 1)
     options.drive = std::ranges::find_if(target->drives(), has_path)->uuid();
@@ -309,6 +309,11 @@ Status change_target(AdminSession& session, const MaintenanceOptions& options, p
   request.mutable_change_target()->mutable_additional_target_names()->Add(additional_target_names.begin(),
                                                                           additional_target_names.end());
   return session.send_request(request, kLongAdminTimeout).get_status();
+}
+
+bool is_drive_refused(const pb::DriveStatus& drive) {
+  const std::optional<DriveState> state = parse_drive_state(drive.state());
+  return state == DriveState::kForeign || state == DriveState::kDuplicate || state == DriveState::kMoved;
 }
 
 bool is_drive_needed(const pb::ClusterStatus& status, const pb::DriveStatus& drive) {
