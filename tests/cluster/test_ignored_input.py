@@ -3,6 +3,8 @@
 import os
 import subprocess
 
+import pytest
+
 from operations_support import ApiClient, assert_refused
 from recovery_support import check_volume, fill_volume
 
@@ -38,6 +40,28 @@ def test_api_refuses_arguments_in_the_wrong_part_of_a_request(cluster):
         status_code, reply = client.send_request(method, path, body)
         assert status_code == 400 and "takes its arguments in" in reply["message"], (method, reply)
     assert cluster.show_volume("data")["volume_id"] == volume_id
+    assert cluster.get_target_status("target-1")["state"] == "up"
+
+
+@pytest.mark.parametrize(
+    "method, path, body",
+    [
+        ("PATCH", "/v1/volumes/data", {"allowed_nodes": {"node_names": None}}),
+        ("PATCH", "/v1/volumes/data", {"size_bytes": 2 * MIB, "expected_size_bytes": None}),
+        ("POST", "/v1/volumes", {"name": "other", "size_bytes": MIB, "allowed_nodes": None}),
+        ("DELETE", "/v1/volumes/data", {"volume_id": None}),
+        ("POST", "/v1/targets/target-1/drain", {"drive": None}),
+        ("POST", "/v1/targets/target-1/drain", {"drive": ""}),
+    ],
+)
+def test_api_refuses_a_missing_value_that_would_widen_a_request(start_cluster, method, path, body):
+    cluster = start_cluster(targets=3)
+    client = ApiClient(cluster, cluster.directory / "administrator.pem")
+    volume = {"name": "data", "size_bytes": MIB, "allowed_nodes": ["null"]}
+    assert client.send_request("POST", "/v1/volumes", volume)[0] == 200
+    status_code, reply = client.send_request(method, path, body)
+    assert status_code == 400 and "omit it" in reply["message"], reply
+    assert volume.items() <= cluster.show_volume("data").items()
     assert cluster.get_target_status("target-1")["state"] == "up"
 
 

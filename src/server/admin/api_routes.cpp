@@ -109,8 +109,8 @@ std::string convert_query_to_json(const std::string& query, const google::protob
   return format_json(object);
 }
 
-// Like the parser of protobuf, this accepts both kinds of quotes. That parser drops a null in an array, which
-// would turn a list of allowed nodes into one that allows all.
+// Like the parser of protobuf, this accepts both kinds of quotes. That parser drops a null, which would allow
+// all nodes, select all drives of a target, or skip the check of volume_id.
 Status check_json_structure(std::string_view json) {
   std::string open_brackets;
   std::optional<char> open_quote;
@@ -133,9 +133,18 @@ Status check_json_structure(std::string_view json) {
       if (!open_brackets.empty()) open_brackets.pop_back();
     } else if (open_brackets.ends_with('[') && json.substr(index).starts_with("null")) {
       return {ErrorCode::kInvalidArgument, "invalid request body: an array contains null"};
+    } else if (json.substr(index).starts_with("null")) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "invalid request body: null at offset {}; give the field a value, or omit it", index);
     }
   }
   return {};
+}
+
+// The parsed request cannot distinguish an empty drive from an absent one, which selects the whole target.
+bool has_empty_drive(std::string_view json) {
+  const Json body = Json::parse(json, nullptr, false);
+  return body.contains("drive") && body["drive"].is_string() && body["drive"].get<std::string>().empty();
 }
 
 Result<pb::AdminRequest> build_request(const ApiRoute& route, std::string_view name,
@@ -164,6 +173,9 @@ Result<pb::AdminRequest> build_request(const ApiRoute& route, std::string_view n
       return make_error(ErrorCode::kInvalidArgument, "invalid request {}: {}",
                         route.method == "GET" ? "query" : "body", status.message().ToString());
   }
+  if (request.has_change_target() && has_empty_drive(json))
+    return Status(ErrorCode::kInvalidArgument,
+                  "invalid request body: drive is empty; omit it to select the whole target");
   if (route.name_field != nullptr) {
     TWINBLOCK_RETURN_IF_ERROR(validate_name("resource", name));
     arguments.GetReflection()->SetString(
