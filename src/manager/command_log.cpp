@@ -41,6 +41,7 @@ std::string format_object_name(const Request& request) {
 
 pb::StoredCommand make_record(const std::string& principal, Request request) {
   request.clear_first_sent_after_sequence();
+  request.clear_may_be_resend();
   pb::StoredCommand record;
   record.set_idempotency_key(request.idempotency_key());
   record.set_request_checksum(compute_crc32c(to_bytes(principal + request.SerializeAsString())));
@@ -155,6 +156,7 @@ void CommandLog::load_result(pb::StoredCommandResult result) {
 }
 
 void CommandLog::set_recovery_base(uint64_t recovery_base_id) {
+  recovery_base_id_ = recovery_base_id;
   last_sequence_ = std::max(recovery_base_id, commands_.empty() ? 0 : commands_.rbegin()->first);
   appended_sequence_ = committed_sequence_ = forgotten_sequence_ = last_sequence_;
   while (forgotten_sequence_ > recovery_base_id && commands_.contains(forgotten_sequence_))
@@ -187,6 +189,17 @@ Status CommandLog::check_later_commands(const pb::StoredCommand& record, uint64_
   return {};
 }
 
+Status CommandLog::check_deletion_by_name(const Request& request) const {
+  const bool lacks_recent_commands =
+      recovery_base_id_ != 0 && last_sequence_ < recovery_base_id_ + kMaxLoggedCommandCount;
+  if (!lacks_recent_commands || !request.may_be_resend() || !request.has_delete_volume() ||
+      request.delete_volume().volume_id() != 0)
+    return {};
+  return {ErrorCode::kInvalidArgument,
+          "a metadata recovery has lost the earlier idempotency keys, so this deletion may have taken effect "
+          "and the name may belong to a newer volume; send the volume_id in the request body"};
+}
+
 Task<Result<pb::AdminReply>> CommandLog::execute_once(std::string principal, const Request& request,
                                                       const Executor& executor) {
   pb::StoredCommand record = make_record(principal, request);
@@ -205,6 +218,7 @@ Task<Result<pb::AdminReply>> CommandLog::execute_once(std::string principal, con
   }
   const bool is_resumed = command != nullptr;
   if (!is_resumed) {
+    TWINBLOCK_CO_RETURN_IF_ERROR(check_deletion_by_name(request));
     if (is_deduplicated && request.has_first_sent_after_sequence())
       TWINBLOCK_CO_RETURN_IF_ERROR(check_later_commands(record, request.first_sent_after_sequence(), false));
     command = &add_command(std::move(record));

@@ -78,12 +78,15 @@ class CommandLog {
   Command& add_command(pb::StoredCommand record);
   // Whether `record` may be executed, given the commands after `sequence`.
   Status check_later_commands(const pb::StoredCommand& record, uint64_t sequence, bool has_started) const;
+  // Refuses an unknown key that a metadata recovery may have removed from the log.
+  Status check_deletion_by_name(const pb::AdminRequest& request) const;
   void store_result(Command& command, const Result<pb::AdminReply>& reply);
 
   Environment& environment_;
   std::map<uint64_t, Command> commands_;    // By sequence.
   std::map<uint64_t, uint64_t> sequences_;  // By idempotency key.
   uint64_t forgotten_sequence_ = 0;         // The log is complete after it.
+  uint64_t recovery_base_id_ = 0;
   uint64_t last_sequence_ = 0;
   uint64_t appended_sequence_ = 0;
   uint64_t committed_sequence_ = 0;

@@ -4,9 +4,10 @@ import ctypes
 
 import pytest
 
+from harness.known_issue import expect_defect, known_issue
 from harness.machine import TWINBLOCK, wait_until
 from operations_support import ApiClient, assert_refused
-from recovery_support import erase_metadata
+from recovery_support import erase_metadata, recover_with_all_targets
 
 
 def list_volume_names(cluster):
@@ -102,6 +103,55 @@ def test_http_deletion_with_a_volume_id_keeps_a_later_volume(cluster):
     cluster.create_volume("data")
     assert api.send_request("DELETE", "/v1/volumes/data", body)[0] == 404
     assert list_volume_names(cluster) == ["data"]
+
+
+def lose_and_recover_metadata(cluster):
+    cluster.kill("manager-1")
+    erase_metadata(cluster)
+    cluster.start(only="manager-1")
+    recover_with_all_targets(cluster)
+    cluster.wait_until_healthy()
+
+
+def test_http_deletion_retried_across_a_metadata_recovery_keeps_a_later_volume(start_cluster):
+    cluster = start_cluster(targets=2)
+    for name in ("data", "unkeyed", "interactive"):
+        cluster.create_volume(name, "1M")
+    api = ApiClient(cluster, cluster.directory / "administrator.pem")
+    api.headers["Idempotency-Key"] = "deletion"
+    assert api.send_request("DELETE", "/v1/volumes/data")[0] == 200
+    volume_id = cluster.show_volume(cluster.create_volume("data", "1M"))["volume_id"]
+    lose_and_recover_metadata(cluster)
+
+    for _ in range(2):
+        status_code, body = api.send_request("DELETE", "/v1/volumes/data")
+        assert "data" in list_volume_names(cluster)
+        assert status_code == 400 and "volume_id" in body["message"]
+        cluster.kill("manager-1")
+        cluster.start()
+        cluster.wait_until_healthy()
+
+    assert api.send_request("DELETE", "/v1/volumes/data", {"volume_id": volume_id})[0] == 200
+    del api.headers["Idempotency-Key"]
+    assert api.send_request("DELETE", "/v1/volumes/unkeyed")[0] == 200
+    cluster.run("volume", "delete", "interactive")
+    assert list_volume_names(cluster) == []
+
+
+@known_issue("a metadata recovery loses the idempotency keys, so an HTTP retry looks like a new command")
+def test_http_update_retried_across_a_metadata_recovery_keeps_a_later_setting(start_cluster):
+    cluster = start_cluster(targets=2)
+    cluster.create_volume("data", "1M")
+    api = ApiClient(cluster, cluster.directory / "administrator.pem")
+    api.headers["Idempotency-Key"] = "update"
+    assert api.send_request("PATCH", "/v1/volumes/data", {"iops_limit": 100})[0] == 200
+    cluster.run("volume", "update", "data", iops_limit=200)
+    lose_and_recover_metadata(cluster)
+    assert cluster.show_volume("data")["iops_limit"] == 200
+    api.send_request("PATCH", "/v1/volumes/data", {"iops_limit": 100})
+    iops_limit = cluster.show_volume("data")["iops_limit"]
+    with expect_defect():
+        assert iops_limit == 200
 
 
 def test_command_line_resend_after_a_failover_keeps_a_later_volume(start_cluster):

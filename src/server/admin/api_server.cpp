@@ -161,6 +161,7 @@ Task<> ApiServer::execute_request(PeerIdentity peer, pb::AdminRequest request, H
     request = std::move(*decoded);
   }
   request.set_idempotency_key(derive_idempotency_key(peer, http_request.idempotency_key));
+  request.set_may_be_resend(request.idempotency_key() != 0);
   if (request.idempotency_key() == 0) request.set_idempotency_key(environment_.get_random()());
   Result<pb::AdminReply> reply = co_await manager_.execute_admin_request(peer, request);
   respond([request, reply = std::move(reply)] {
