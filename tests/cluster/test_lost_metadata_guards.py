@@ -6,7 +6,7 @@ from harness.machine import wait_until
 from maintenance_support import format_drive, start_with_one_group
 from metadata_support import wait_for_running_targets
 from operations_support import assert_refused
-from recovery_support import erase_metadata
+from recovery_support import erase_metadata, recover_with_all_targets
 
 
 def restart_with_blank_targets(start_cluster):
@@ -74,6 +74,22 @@ def test_revocation_succeeds_after_the_missed_targets_have_returned(start_cluste
     result = cluster.run("credential", "revoke", 12345, check=False)
     with expect_defect():
         assert result.returncode == 0
+
+
+@known_issue("lost metadata without a connected target or node looks like a new cluster")
+def test_lost_metadata_without_targets_is_not_reported_as_an_empty_cluster(start_cluster):
+    cluster, _ = start_with_one_group(start_cluster, targets=2)
+    cluster.kill(*cluster.list_process_ids())
+    erase_metadata(cluster)
+    cluster.start(only="manager-1")
+    health = cluster.get_status()["health"]
+    result = cluster.run("volume", "show", "data", check=False)
+    assert_refused(cluster.run("volume", "create", "data", size="1M", check=False), "targets")
+    cluster.start()
+    recover_with_all_targets(cluster)
+    assert cluster.show_volume("data")["name"] == "data"
+    with expect_defect():
+        assert health != "ok" and "does not exist" not in result.stderr
 
 
 def test_refused_detach_completes_after_the_recovery(start_cluster):

@@ -1,6 +1,7 @@
 """Requests that fail for lack of space although they add no data."""
 
 import errno
+import functools
 import subprocess
 
 import nbd
@@ -8,7 +9,9 @@ import nbd
 from drive_support import link_blank_drive, move_to_small_file_system
 from frontend_support import connect_nbd, run_program
 from harness.known_issue import expect_defect, known_issue
+from harness.machine import TWINBLOCK, wait_until
 from harness.media import erase_cluster
+from harness.releases import all_releases
 from recovery_support import MIB, check_pattern, erase_metadata, recover_with_all_targets, write_pattern
 
 GIB = 1 << 30
@@ -41,6 +44,63 @@ def test_nearly_full_pool_accepts_overwrites_after_the_loss_of_a_target(start_cl
     assert error_number in (0, errno.ENOSPC)
     with expect_defect():
         assert error_number == 0
+
+
+def fill_file_systems(cluster, exit_stack, sizes_mib):
+    """Writes new blocks until a sparse drive cannot grow. Returns a handle and the mount paths."""
+    cluster.start(targets=2, groups_per_volume=1)
+    erase_cluster(cluster)
+    mount_paths = [cluster.work_directory / f"mount-{index}" for index in (1, 2)]
+    for target_id, mount_path, size_mib in zip(("target-1", "target-2"), mount_paths, sizes_mib, strict=True):
+        mount_path.mkdir()
+        run_program("mount", "-t", "tmpfs", "-o", f"size={size_mib}M", "tmpfs", mount_path)
+        exit_stack.callback(run_program, "umount", "--lazy", mount_path)
+        link_blank_drive(cluster.get_drive_path(target_id), mount_path, 512 * MIB)
+    cluster.start()
+    handle = connect_nbd(cluster.serve(cluster.create_volume("data", "128M")).get_uri())
+    assert get_error_number(lambda: write_pattern(handle, "old", 128 * MIB)) == errno.ENOSPC
+    return handle, mount_paths
+
+
+@known_issue("new blocks can take the last space of the file system under a sparse drive")
+def test_full_file_system_accepts_overwrites(stopped_cluster, exit_stack):
+    handle, _ = fill_file_systems(stopped_cluster, exit_stack, (40, 40))
+    error_number = get_error_number(lambda: write_pattern(handle, "new", 16 * MIB))
+    assert error_number in (0, errno.ENOSPC)
+    with expect_defect():
+        assert error_number == 0
+
+
+@known_issue("earlier releases leave no repair reserve on a full file system", is_strict=False)
+@all_releases
+def test_full_target_rejoins_after_an_upgrade(stopped_cluster, exit_stack, release_directory):
+    cluster = stopped_cluster
+    cluster.binary_path = release_directory / "twinblock"
+    handle, (mount_path, _) = fill_file_systems(cluster, exit_stack, (40, 120))
+    for offset_mib in range(64, 72):
+        write_one_mib = functools.partial(write_pattern, handle, "refused", MIB, offset_mib * MIB)
+        assert get_error_number(write_one_mib) in (0, errno.ENOSPC)
+    cluster.binary_path = TWINBLOCK
+    cluster.kill("manager-1")
+    cluster.start()
+    cluster.wait_until_healthy()
+    cluster.kill("target-1")
+    cluster.wait_until_removed("target-1", "data")
+    cluster.start()
+    cluster.run("cluster", "wait", timeout=5, check=False)
+
+    def is_rebuild_complete_or_blocked():
+        status = cluster.get_status()
+        causes = [problem["cause"] for problem in status["problems"]]
+        return status["health"] == "ok" or "rebuild_without_space" in causes
+
+    wait_until(is_rebuild_complete_or_blocked, "the end of the copy", timeout_seconds=30)
+    has_rejoined = cluster.get_status()["health"] == "ok"
+    run_program("mount", "-o", "remount,size=120M", mount_path)
+    cluster.wait_until_healthy()
+    check_pattern(handle, "old", 8 * MIB)
+    with expect_defect():
+        assert has_rejoined
 
 
 def test_full_file_system_does_not_fail_a_copy_on_write_file(start_cluster, exit_stack):
