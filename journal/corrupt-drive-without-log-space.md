@@ -12,6 +12,9 @@ a checkpoint by more than the one zone that is kept for records, so that a recor
 which each checkpoint frees. A record that would otherwise fail needs the space of only one checkpoint, not two. Larger margins for all drives were rejected, because
 they would change what fits on intact drives that are already full.
 
+**Regression.** A tester, a model, showed that the extra zone failed all overwrites of a small sparse file on a full file system, after one corrupt block.
+The rule no longer applies to a file that cannot grow (`SmallSparseFile`).
+
 **Tests.** `RecurringCorruptionTest.OverwrittenDriveKeepsAFreeZoneForRecords` and `RecordsAndDeletionsFitAfterDamageMarksHaveTakenTheMargins`.
 
 **Cost.** Writes of a damaged, full drive fail one zone earlier. In that state each record waits for two checkpoints.

@@ -119,8 +119,9 @@ bool SpaceBudget::has_free_space(const SpaceRequest& request, uint32_t log_zone_
     return false;
   }
   // Beside damage, a zone with data may never be freed. Control entries need one free zone to leave the last
-  // such zone, and one more to alternate between zones without data.
-  if (request.data_block_count > 0 && !map_.get_damage_marks().is_empty() &&
+  // such zone, and one more to alternate between zones without data. A file that cannot grow may lack
+  // those zones, and gets them once its file system has space.
+  if (request.data_block_count > 0 && !zones_.is_backing_exhausted() && !map_.get_damage_marks().is_empty() &&
       zones_.get_free_zone_count() < log_zone_count + to_integer(request.space_class) + 1) {
     return false;
   }

@@ -74,6 +74,24 @@ TEST_P(CorruptSparseFileTest, OverwritesFitOnAFullFileSystem) {
 
 INSTANTIATE_TEST_SUITE_P(Fills, CorruptSparseFileTest, testing::Values(64, 68, 80));
 
+TEST(SmallSparseFile, OneCorruptBlockLeavesSpaceForOverwritesOnAFullFileSystem) {
+  for (const uint32_t block_count : {768, 1024, 1280, 1536}) {
+    StoreHarness harness(uint64_t{4} << 30);
+    for (uint32_t block = 0; block < block_count; block += 8) harness.write({block, 8, 1});
+    harness.simulation.run_for(2s);
+    harness.disk->faults.is_full = true;
+    Random random(1);
+    for (uint64_t version = 2; version < 6000; ++version) {
+      if (version == 3000) {
+        harness.write({0, 1, version});
+        ASSERT_GT(corrupt_block(*harness.disk, 0, version), 0);
+      }
+      const auto block = static_cast<uint32_t>(1 + random.draw_below(block_count - 1));
+      ASSERT_TRUE(harness.try_write({block, 1, version}).is_ok()) << block_count << " " << version;
+    }
+  }
+}
+
 // The drive is 99% full, and each of its zones has an unreadable block.
 class ExhaustedZonesTest : public EvacuationDamageTest {
  public:
