@@ -7,9 +7,10 @@ The program had a Unix socket as its output, like each systemd service, or a pip
 
 **Cause.** Any such channel could lead to a client of the program's own, so neither its read of a reply nor its exit confirmed the write.
 
-**Fix.** A socket that is only the standard output or error, and is neither accepted nor TCP, is ignored. A relay on its standard streams also has the standard input.
+**Not fixed.** An attempt ignored a socket that is only the standard output or error. Another tester, also a model, then lost a write behind a relay with one process for
+each direction, whose connecting process has nothing else. That [is worse](nbd-server-taken-for-client.md#why-no-rule-serves) than the error, so the change was undone.
+A program between two pipes looks like a relay too, as behind `ssh`.
 
-**Not fixed.** A program between two pipes looks like such a relay, as behind `ssh`. Trusting it would let a resend replace another node's write,
-[which is worse](nbd-server-taken-for-client.md#why-no-rule-serves) than the error.
+The same tester showed that such a relay was never recognized if its output is a pipe. Counting that pipe would give the error to every `program | tee`, with no fault.
 
-**Test.** `tests/cluster/test_libnbd_clients.py` has the fixed case, the relay, and the pipe as an expected failure.
+**Test.** `tests/cluster/test_libnbd_clients.py` has both errors as expected failures. `tests/cluster/test_forking_relay.py` has the relay, with a pipe as an expected failure.

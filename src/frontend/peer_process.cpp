@@ -45,12 +45,6 @@ bool is_command_input(const ProcessImage& image, const ProcessChannel& channel) 
   return is_nbd_shell && channel.descriptor == STDIN_FILENO && channel.kind == ProcessChannel::Kind::kOther;
 }
 
-// As systemd gives to each service. A relay on its standard streams receives through the standard input.
-bool is_log_output(const ProcessChannel& channel) {
-  return channel.kind == ProcessChannel::Kind::kOther &&
-         (channel.descriptor == STDOUT_FILENO || channel.descriptor == STDERR_FILENO);
-}
-
 // An emulator starts an NBD server only by a monitor command, so such a listener belongs to something else.
 bool is_on_command_line(const ProcessImage& image, const ProcessChannel& listener) {
   for (size_t index = 1; index < image.arguments.size(); ++index) {
@@ -143,10 +137,8 @@ std::optional<PeerKind> PeerProcess::inspect_channels() {
     return channel.kind != Kind::kOther;
   });
   if (program_ == Program::kEmulator) return is_server ? PeerKind::kQemuServer : PeerKind::kQemuClient;
-  const auto has_no_client = [this](const ProcessChannel& channel) {
-    return is_log_output(channel) || is_command_input(image_, channel);
-  };
-  if (std::ranges::all_of(*channels, has_no_client)) return PeerKind::kDirectClient;
+  if (channels->empty() || (channels->size() == 1 && is_command_input(image_, channels->front())))
+    return PeerKind::kDirectClient;
   if (program_ == Program::kLibnbd) return is_server ? PeerKind::kNbdServer : PeerKind::kNbdClient;
   return is_server ? PeerKind::kProxy : PeerKind::kNbdClient;
 }
