@@ -10,5 +10,7 @@
 
 **Test.** `test_reused_nbd_device_has_no_partition_of_its_previous_volume` in `tests/guest/test_device_isolation.py`.
 
-**Cost.** Such an attach waits for the reads of the table, and for their timeouts if the volume is unavailable. A crash of the daemon before that open fails the attach command,
-but leaves the old partitions on the resumed device.
+**Cost.** Such an attach waits for the reads of the table, and for their timeouts if the volume is unavailable.
+
+Another tester, also a model, showed that a crash before that open left the old partitions on the resumed device. The index is now saved only after the open, and a daemon
+that [finds the device without it](nbd-device-left-by-crash.md) opens it too. That entry's test checks the partitions.

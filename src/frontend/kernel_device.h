@@ -44,7 +44,7 @@ class KernelDevice {
 
   uint64_t instance_id_;
   std::optional<uint32_t> index_;
-  // Keeps index_ out of the saved state. After a crash during the start, any command to the device blocks.
+  // Keeps index_ out of the saved state. After a crash during its start, any command to a ublk device blocks.
   bool is_starting_ = false;
 };
 

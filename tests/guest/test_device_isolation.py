@@ -91,19 +91,25 @@ def test_new_ublk_device_has_its_partitions(cluster, node):
     assert node.run_script(f"blockdev --getsz {device}p1") == "4096"
 
 
-@pytest.mark.parametrize("image", ["6.1", "6.12"], indirect=True)
-def test_reused_nbd_device_has_no_partition_of_its_previous_volume(cluster, node):
+def leave_partitioned_nbd_device(cluster, node):
     device = node.attach_device(create_partitioned_volume(cluster, "old", 4096), "nbd-device")
     assert node.run_script(f"blockdev --rereadpt {device}; blockdev --getsz {device}p1") == "4096"
     node.run_script("twinblock detach old")
     backend_path = f"/sys/block/$(basename {device})/backend"
     node.run_script(f"while [ -e {backend_path} ]; do sleep 0.1; done")
+    return device
+
+
+@pytest.mark.parametrize("image", ["6.1", "6.12"], indirect=True)
+def test_reused_nbd_device_has_no_partition_of_its_previous_volume(cluster, node):
+    device = leave_partitioned_nbd_device(cluster, node)
     assert node.attach_device(create_partitioned_volume(cluster, "new", 8192), "nbd-device") == device
     assert node.run_script(f"blockdev --getsz {device}p1") == "8192"
 
 
 def test_crash_during_the_attach_of_an_nbd_device_leaves_no_device_after_the_detach(cluster, node):
-    cluster.create_volume("volume")
+    assert leave_partitioned_nbd_device(cluster, node) == "/dev/nbd0"
+    create_partitioned_volume(cluster, "volume", 8192)
     node.run_script(
         """
         read daemon_pid <daemon.pid
@@ -115,5 +121,6 @@ def test_crash_during_the_attach_of_an_nbd_device_leaves_no_device_after_the_det
     node.start_daemon()
     wait_until(lambda: "resumed volume" in node.read_daemon_log(), "the resumption")
     assert node.run_script("ls /sys/block/nbd*/backend") == "/sys/block/nbd0/backend"
+    assert node.run_script("blockdev --getsz /dev/nbd0p1") == "8192"
     node.run_script("head -c 1 /dev/nbd0 >/dev/null; twinblock detach volume")
     wait_until(lambda: not node.run_script("ls /sys/block/nbd*/backend 2>/dev/null || true"), "the removal")

@@ -58,6 +58,7 @@ class NbdDevice final : public LinuxDevice {
   // NBD_ATTR_TIMEOUT stays unset. With it, the kernel would resend a slow request while it is in progress.
   Task<Status> create(std::shared_ptr<Export> exported) override {
     index_.reset();
+    is_starting_ = true;
     NetlinkAttributes attributes = make_device_attributes();
     attributes.add_integer<uint64_t>(NBD_ATTR_SIZE_BYTES, exported->get_size_bytes());
     attributes.add_integer<uint64_t>(NBD_ATTR_BLOCK_SIZE_BYTES, exported->get_sector_size_bytes());
@@ -66,7 +67,7 @@ class NbdDevice final : public LinuxDevice {
     TWINBLOCK_CO_RETURN_IF_ERROR(co_await connect_socket(NBD_CMD_CONNECT, std::move(attributes), exported));
     watch_connection(exported);
     co_await shorten_request_timeout();
-    if (has_partitions()) co_await rescan_partitions();
+    co_await finish_start();
     co_return {};
   }
 
@@ -75,12 +76,16 @@ class NbdDevice final : public LinuxDevice {
     // A planned restart keeps the socket open, unless a request outlasted the drain timeout.
     const Status status = co_await replace_socket(exported, is_planned_restart ? 0s : kReconnectTimeout);
     watch_connection(exported);
-    if (is_planned_restart && status.get_code() == ErrorCode::kBusy) co_return {};
+    if (is_planned_restart && status.get_code() == ErrorCode::kBusy) {
+      is_starting_ = false;
+      co_return {};
+    }
     TWINBLOCK_CO_RETURN_IF_ERROR(status);
     if (exported->is_shared()) exported->fail("the device lost its connection, and would resend writes");
     // The previous process may have died during a resize.
     const Duration request_timeout = co_await read_request_timeout();
     if (request_timeout != kRequestTimeout && exported->get_status().is_ok()) co_await restore_timeouts();
+    if (is_starting_ && exported->get_status().is_ok()) co_await finish_start();
     co_return exported->get_status();
   }
 
@@ -246,7 +251,9 @@ class NbdDevice final : public LinuxDevice {
       const std::string name = device.path().filename();
       std::string identifier;
       if (name.starts_with("nbd")) std::ifstream(device.path() / "backend") >> identifier;
-      if (identifier == get_identifier()) index_ = std::stoul(name.substr(3));
+      if (identifier != get_identifier()) continue;
+      index_ = std::stoul(name.substr(3));
+      is_starting_ = true;
     }
   }
 
@@ -255,6 +262,12 @@ class NbdDevice final : public LinuxDevice {
     return std::ranges::any_of(
         std::filesystem::directory_iterator("/sys/block/" + get_name(), ignored_error),
         [this](const auto& entry) { return entry.path().filename().string().starts_with(get_name() + 'p'); });
+  }
+
+  // The index is saved only afterwards, so the next process repeats this after a crash.
+  Task<> finish_start() {
+    if (has_partitions()) co_await rescan_partitions();
+    is_starting_ = false;
   }
 
   // Linux keeps the partitions of the previous volume until the whole device is opened, as udev would do.
