@@ -10,6 +10,12 @@ command fails and names them. Feature level 1 has no votes, so there a shard mus
 
 **Wrong guess.** A wait for the votes of all targets failed a revocation because of a stalled target that no IO depended on.
 
-**Test.** `UnconfirmedCommandTest.RevocationFailsUntilTheMirrorsHaveConfirmedIt`.
+**A tester's find.** The first version decided per shard. The wait ended while the group's shards were silent but another shard of their target
+was not, so that target was not down yet. It now decides per target. A second reader added that the vote of one shard says nothing about a silent one.
+
+**Tests.** `UnconfirmedCommandTest.RevocationFailsUntilTheMirrorsHaveConfirmedIt` and `SecondShardTest`.
+
+**Not fixed.** Only one shard of a target votes. If only the connections of the others are cut, in one direction and on all replicas of a group,
+a revocation within about 200 ms can still succeed. `KnownIssueOfRevocation` shows it with stub targets. A fix needs an acknowledgement from each shard.
 
 **Cost.** A revocation takes 1 s at feature level 1.

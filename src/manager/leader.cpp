@@ -60,20 +60,27 @@ DriveList list_drives(ClusterState& state) {
   return drives;
 }
 
-// C1: IO needs every replica of a group, so one that has voted for `revision` enforces it.
-bool may_serve_without(const Shard& shard, uint64_t revision) {
-  const auto has_voted = [&](const Target& target) {
-    return std::ranges::any_of(
-        target.shards, [&](const auto& entry) { return entry.second->vote.stored_revision >= revision; });
-  };
-  const auto lacks_vote = [&](const auto& entry) {
-    return entry.second->has_data() &&
-           std::ranges::none_of(entry.second->assignments, [&](const ReplicaAssignment& assignment) {
-             return assignment.replica != nullptr && has_voted(*assignment.drive->target);
+// One shard votes for its target. The others get the same updates, unless they are cut off.
+bool has_received_revision(const Drive& drive, uint64_t revision) {
+  return drive.shard != nullptr && !drive.shard->is_silent &&
+         std::ranges::any_of(drive.target->shards, [&](const auto& entry) {
+           return entry.second->vote.stored_revision >= revision;
+         });
+}
+
+// C1: IO needs every replica of a group, so one that has received `revision` enforces it.
+bool may_serve_without(const Drive& drive, uint64_t revision) {
+  const auto& shards = drive.target->shards;
+  const bool may_serve = drive.shard != nullptr
+                             ? drive.shard->is_silent || drive.is_reachable()
+                             : shards.empty() || shards.size() < shards.begin()->second->shard_count;
+  if (!may_serve || has_received_revision(drive, revision)) return false;
+  return std::ranges::any_of(drive.groups, [&](const auto& entry) {
+    const Group& group = *entry.second;
+    return group.has_data() && group.find_assignment(drive.get_uuid())->replica != nullptr &&
+           std::ranges::none_of(group.assignments, [&](const ReplicaAssignment& assignment) {
+             return assignment.replica != nullptr && has_received_revision(*assignment.drive, revision);
            });
-  };
-  return !has_voted(*shard.target) && std::ranges::any_of(shard.drives, [&](const Drive* drive) {
-    return drive->is_reachable() && std::ranges::any_of(drive->groups, lacks_vote);
   });
 }
 
@@ -360,9 +367,11 @@ class Leader final : public TermHandler {
     // Heartbeats continue briefly after a one-way cut. Only a vote proves the receipt, and level 1 has none.
     const bool has_votes = state_.get_feature_level() >= FeatureLevel::kLevel2;
     const TimePoint contact_time = has_votes ? start_time : start_time + kOneWayCutDetectionTime;
+    const auto may_serve = [&](const auto& entry) { return may_serve_without(*entry.second, revision); };
+    // A target is down only once all its shards are silent, so each of them awaits the drives of the others.
     const auto is_undecided = [&](const Shard& shard) {
-      return !shard.is_silent &&
-             (shard.last_contact_time < contact_time || (has_votes && may_serve_without(shard, revision)));
+      return !shard.is_silent && (shard.last_contact_time < contact_time ||
+                                  (has_votes && std::ranges::any_of(shard.target->drives, may_serve)));
     };
     for (;;) {
       std::set<std::string> names;
