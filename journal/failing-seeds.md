@@ -217,3 +217,4 @@ A seed replays only at its commit. The suffix D stands for `--destroy-data`.
 | 9600091263 | ea3c42b | G2 | Limit of the history checker. The history is linearizable: a search with later invocations constructs an order. | [fixed](undecided-history-after-an-outage.md) |
 | 10000076431 | b494ea7 | healing | Product bug, as 9400048310, with two intact replicas of three. | [fixed](unused-epoch-lost-a-group.md) |
 | 10100019226D, 10100024188D | b494ea7 | G4 | Product limit. The metadata was lost before any target stored the promotion of a finished copy, and the mirror was destroyed. 11000201519D, with eleven crash, loss and metadata faults, looks alike. | [open](lost-promotion.md); `KnownIssueOfLostPromotion` |
+| 10200093087 | 9d996ef | healing | Product limit. The successor of an evicted replica was full, and stored a write that a read had returned without its data (C6). The mirror was cut off, so the automatic salvage rightly could not prove that block. The mirror returned from a power loss, and needed `confirm-drives` (R9), as in 9600034408. | open; no test of its own |
