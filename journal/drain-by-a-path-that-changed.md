@@ -8,6 +8,7 @@
 
 **Regression.** The first version also resolved the path of a `duplicate`, and so drained its original, as another tester found. `drive remove` and `drive replace`
 had always done that. No command selects a refused drive now (`test_path_of_a_duplicate_does_not_select_its_original`).
+That at first also hid a dead drive with a foreign one at its path (`test_dead_drive_can_be_replaced_while_a_foreign_one_has_its_path`).
 
 **Cost.** One more status request.
 

@@ -17,6 +17,13 @@ def wait_for_drive_state(cluster, target_id, path, state):
     wait_until(lambda: get_drive_states(cluster, target_id).get(str(path)) == state, f"{path} to be {state}")
 
 
+def create_foreign_drive(cluster, path):
+    other_directory = cluster.work_directory / "other"
+    cluster.run("cluster", "up", other_directory, targets=2, drive_size="256M")
+    cluster.run("cluster", "down", other_directory)
+    (other_directory / "target-1/drive-1.img").rename(path)
+
+
 def test_drain_by_path_follows_its_drive_to_another_path(start_cluster):
     cluster, (target_id, mirror_id) = start_with_one_group(start_cluster)
     old_path, new_path = (cluster.get_drive_path(target_id, number) for number in (1, 2))
@@ -37,10 +44,7 @@ def test_drain_by_path_follows_its_drive_to_another_path(start_cluster):
 def test_replacement_by_a_listed_foreign_drive_is_refused(start_cluster):
     cluster = start_cluster(targets=3, drive_size="256M")
     old_path, new_path = (cluster.get_drive_path("target-1", number) for number in (1, 2))
-    other_directory = cluster.work_directory / "other"
-    cluster.run("cluster", "up", other_directory, targets=2, drive_size="256M")
-    cluster.run("cluster", "down", other_directory)
-    (other_directory / "target-1/drive-1.img").rename(new_path)
+    create_foreign_drive(cluster, new_path)
     edit_config(get_config_path(cluster, "target-1"), drives=[str(old_path), str(new_path)])
     os.kill(cluster.get_pid("target-1"), signal.SIGHUP)
     wait_for_drive_state(cluster, "target-1", new_path, "foreign")
@@ -121,3 +125,16 @@ def test_serving_drive_with_the_path_of_a_dead_one_is_no_replacement(start_clust
         "drive", "replace", "target-1", uuids[str(dead_path)], dead_path, timeout=20, check=False
     )
     assert_refused(result, "in use")
+
+
+def test_dead_drive_can_be_replaced_while_a_foreign_one_has_its_path(start_cluster):
+    cluster = start_cluster(targets=3, drives=2, drive_size="256M")
+    path, new_path = (cluster.get_drive_path("target-1", number) for number in (1, 3))
+    uuids = {drive["path"]: drive["uuid"] for drive in cluster.get_target_status("target-1")["drives"]}
+    cluster.kill("target-1")
+    create_foreign_drive(cluster, path)
+    cluster.start()
+    wait_for_drive_state(cluster, "target-1", path, "foreign")
+    cluster.run("drive", "replace", "target-1", uuids[str(path)], new_path, size="256M")
+    drives = cluster.get_target_status("target-1")["drives"]
+    assert uuids[str(path)] not in [drive["uuid"] for drive in drives]

@@ -275,8 +275,7 @@ Result<DriveSelection> select_drive(AdminSession& session, const DriveOptions& o
   if (!target.is_ok()) return target.get_status();
   std::vector<pb::DriveStatus> matches;
   std::ranges::copy_if(target->drives(), std::back_inserter(matches), [&](const pb::DriveStatus& drive) {
-    return !drive.uuid().empty() && !is_drive_refused(drive) &&
-           (drive.uuid() == options.drive || drive.path() == options.drive);
+    return has_own_uuid(drive) && (drive.uuid() == options.drive || drive.path() == options.drive);
   });
   if (matches.size() != 1) {
     return make_error(ErrorCode::kNotFound,

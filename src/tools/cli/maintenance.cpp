@@ -229,7 +229,7 @@ Result<MaintenanceOptions> resolve_drive_path(AdminSession& session, Maintenance
   const pb::TargetStatus* target = find_target_status(*status, options.target_name);
   if (target == nullptr) return options;
   const auto has_path = [&](const pb::DriveStatus& drive) {
-    return drive.path() == options.drive && !drive.uuid().empty() && !is_drive_refused(drive);
+    return drive.path() == options.drive && has_own_uuid(drive);
   };
   if (std::ranges::count_if(target->drives(), has_path) == 1)
     options.drive = std::ranges::find_if(target->drives(), has_path)->uuid();
@@ -314,6 +314,11 @@ Status change_target(AdminSession& session, const MaintenanceOptions& options, p
 bool is_drive_refused(const pb::DriveStatus& drive) {
   const std::optional<DriveState> state = parse_drive_state(drive.state());
   return state == DriveState::kForeign || state == DriveState::kDuplicate || state == DriveState::kMoved;
+}
+
+bool has_own_uuid(const pb::DriveStatus& drive) {
+  // An absent drive has the state of the refused one at its path, but keeps its UUID and capacity.
+  return !drive.uuid().empty() && (!is_drive_refused(drive) || drive.capacity_bytes() != 0);
 }
 
 bool is_drive_needed(const pb::ClusterStatus& status, const pb::DriveStatus& drive) {

@@ -53,8 +53,9 @@ Status change_target(AdminSession& session, const MaintenanceOptions& options, p
 // Whether a group needs the data of the drive, as the manager has decided.
 bool is_drive_needed(const pb::ClusterStatus& status, const pb::DriveStatus& drive);
 Status wait_for_drain(AdminSession& session, const MaintenanceOptions& options);
-// The UUID of such a drive can belong to another one.
 bool is_drive_refused(const pb::DriveStatus& drive);
+// False for a refused drive, whose UUID can belong to another one.
+bool has_own_uuid(const pb::DriveStatus& drive);
 Status drain_replicas(AdminSession& session, const MaintenanceOptions& options);
 
 Status check_restartable(AdminSession& session, const MaintenanceOptions& options, const std::string& id);
