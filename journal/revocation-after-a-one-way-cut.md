@@ -11,7 +11,7 @@ command fails and names them. Feature level 1 has no votes, so there a shard mus
 **Wrong guess.** A wait for the votes of all targets failed a revocation because of a stalled target that no IO depended on.
 
 **A tester's find.** The first version decided per shard. The wait ended while the group's shards were silent but another shard of their target
-was not, so that target was not down yet. It now decides per target. A second reader added that the vote of one shard says nothing about a silent one.
+was not, so that target was not down yet. It now decides per target. The tester and a second reader also found that the vote of one shard counted for a silent one.
 
 **Tests.** `UnconfirmedCommandTest.RevocationFailsUntilTheMirrorsHaveConfirmedIt` and `SecondShardTest`.
 
