@@ -91,6 +91,11 @@ def test_new_ublk_device_has_its_partitions(cluster, node):
     assert node.run_script(f"blockdev --getsz {device}p1") == "4096"
 
 
+def read_first_partition_size(node, device):
+    """Opens the whole device, which makes Linux read its table, only if it has no partition yet."""
+    return node.run_script(f"[ -b {device}p1 ] || head -c 1 {device} >/dev/null; blockdev --getsz {device}p1")
+
+
 def leave_partitioned_nbd_device(cluster, node):
     device = node.attach_device(create_partitioned_volume(cluster, "old", 4096), "nbd-device")
     assert node.run_script(f"blockdev --rereadpt {device}; blockdev --getsz {device}p1") == "4096"
@@ -104,7 +109,14 @@ def leave_partitioned_nbd_device(cluster, node):
 def test_reused_nbd_device_has_no_partition_of_its_previous_volume(cluster, node):
     device = leave_partitioned_nbd_device(cluster, node)
     assert node.attach_device(create_partitioned_volume(cluster, "new", 8192), "nbd-device") == device
-    assert node.run_script(f"blockdev --getsz {device}p1") == "8192"
+    assert read_first_partition_size(node, device) == "8192"
+
+
+def test_attach_of_an_unavailable_volume_to_a_reused_nbd_device_returns(cluster, node):
+    device = leave_partitioned_nbd_device(cluster, node)
+    cluster.kill(*cluster.get_replica_targets(cluster.create_volume("new")))
+    assert node.run_script("timeout 30 twinblock attach new --mode read-only --frontend nbd-device") == device
+    assert node.run_script(f"ls {device}p* 2>/dev/null || true") == ""
 
 
 def test_crash_during_the_attach_of_an_nbd_device_leaves_no_device_after_the_detach(cluster, node):
@@ -121,6 +133,6 @@ def test_crash_during_the_attach_of_an_nbd_device_leaves_no_device_after_the_det
     node.start_daemon()
     wait_until(lambda: "resumed volume" in node.read_daemon_log(), "the resumption")
     assert node.run_script("ls /sys/block/nbd*/backend") == "/sys/block/nbd0/backend"
-    assert node.run_script("blockdev --getsz /dev/nbd0p1") == "8192"
+    assert read_first_partition_size(node, "/dev/nbd0") == "8192"
     node.run_script("head -c 1 /dev/nbd0 >/dev/null; twinblock detach volume")
     wait_until(lambda: not node.run_script("ls /sys/block/nbd*/backend 2>/dev/null || true"), "the removal")

@@ -45,6 +45,31 @@ void add_normal_timeouts(NetlinkAttributes& attributes) {
   attributes.add_integer<uint64_t>(NBD_ATTR_DEAD_CONN_TIMEOUT, kDeadConnectionTimeoutSeconds);
 }
 
+bool has_partitions(const std::string& device_name) {
+  std::error_code ignored_error;
+  return std::ranges::any_of(
+      std::filesystem::directory_iterator("/sys/block/" + device_name, ignored_error),
+      [&](const auto& entry) { return entry.path().filename().string().starts_with(device_name + 'p'); });
+}
+
+// An open of a disconnected device removes its partitions with no IO, which could wait for a volume.
+Task<> remove_stale_partitions(UringEnvironment& environment) {
+  std::vector<std::string> names;
+  std::error_code ignored_error;
+  for (const auto& device : std::filesystem::directory_iterator("/sys/block", ignored_error))
+    names.push_back(device.path().filename());
+  for (const std::string& name : names) {
+    if (!name.starts_with("nbd") || !has_partitions(name)) continue;
+    std::string sector_count;
+    std::ifstream("/sys/block/" + name + "/size") >> sector_count;
+    if (sector_count != "0" || std::filesystem::exists("/sys/block/" + name + "/pid", ignored_error))
+      continue;
+    pb::DeviceCall call;
+    call.set_exclusive_open_path("/dev/" + name);
+    std::ignore = co_await call_device_helper(environment, std::move(call));
+  }
+}
+
 class NbdDevice final : public LinuxDevice {
  public:
   NbdDevice(UringEnvironment& environment, ConnectionSet& connections, uint64_t instance_id,
@@ -59,6 +84,7 @@ class NbdDevice final : public LinuxDevice {
   Task<Status> create(std::shared_ptr<Export> exported) override {
     index_.reset();
     is_starting_ = true;
+    co_await remove_stale_partitions(environment_);
     NetlinkAttributes attributes = make_device_attributes();
     attributes.add_integer<uint64_t>(NBD_ATTR_SIZE_BYTES, exported->get_size_bytes());
     attributes.add_integer<uint64_t>(NBD_ATTR_BLOCK_SIZE_BYTES, exported->get_sector_size_bytes());
@@ -257,16 +283,9 @@ class NbdDevice final : public LinuxDevice {
     }
   }
 
-  bool has_partitions() const {
-    std::error_code ignored_error;
-    return std::ranges::any_of(
-        std::filesystem::directory_iterator("/sys/block/" + get_name(), ignored_error),
-        [this](const auto& entry) { return entry.path().filename().string().starts_with(get_name() + 'p'); });
-  }
-
   // The index is saved only afterwards, so the next process repeats this after a crash.
   Task<> finish_start() {
-    if (has_partitions()) co_await rescan_partitions();
+    if (has_partitions(get_name())) co_await rescan_partitions();
     is_starting_ = false;
   }
 
