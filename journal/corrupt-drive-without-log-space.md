@@ -12,6 +12,9 @@ a checkpoint by more than the one zone that is kept for records, so that a recor
 which each checkpoint frees. A record that would otherwise fail needs the space of only one checkpoint, not two. Larger margins for all drives were rejected, because
 they would change what fits on intact drives that are already full.
 
+**Second fix.** A tester still lost a drive in 2 of 9 runs with 45% corrupt blocks: the marks had also taken the space of the second checkpoint. A checkpoint now saves marks
+of at most 1/64 of the log reserve, about 5% of the blocks. A restart forgets the others until they are read, as a crash always could (`RecordsFitAfterAllBlocksAreCorrupt`).
+
 **Regression.** A tester, a model, showed that the extra zone failed all overwrites of a small sparse file on a full file system, after one corrupt block.
 The rule no longer applies to a file that cannot grow (`SmallSparseFile`).
 
@@ -19,5 +22,5 @@ The rule no longer applies to a file that cannot grow (`SmallSparseFile`).
 
 **Cost.** Writes of a damaged, full drive fail one zone earlier. In that state each record waits for two checkpoints.
 
-**Open.** The drive stays up, but may refuse all overwrites and repairs, and so the reads that need one. In a sweep of 32 small drives, 10 still stored no record, each after
-all of its blocks had been corrupted (`KnownIssueOfRecurringCorruption`).
+**Open.** The drive stays up, but may refuse all overwrites and repairs, and so the reads that need one. A tester also saw unreadable blocks after both mirrors were
+corrupted by 25% or more, in disjoint blocks. Probably a full replica had stored those versions without data (C6); that was not traced.

@@ -39,6 +39,8 @@ struct StoreState {
         checkpoint_progress(shard),
         superblock_lock(shard, 1) {
     if (loaded.is_redundant()) budget.checkpoint_copy_count = 2;
+    // No admission limits the marks, and the budget counts them four times.
+    map.get_damage_marks().set_checkpoint_limit(geometry.get_zone_offset(geometry.log_zone_count) / 64);
   }
 
   // One copy after the other, so that one is intact after a crash. Precondition: superblock_lock is held, or

@@ -1,5 +1,8 @@
 #include "store/map/damage_marks.h"
 
+#include <algorithm>
+#include <ranges>
+
 namespace twinblock::store {
 namespace {
 
@@ -56,13 +59,19 @@ std::vector<BlockRange> DamageMarks::list_blocks(const BlockRange& previous, siz
   return blocks;
 }
 
+void DamageMarks::set_checkpoint_limit(uint64_t size_bytes) {
+  max_saved_count_ = size_bytes / sizeof(SavedMark);
+}
+
 uint64_t DamageMarks::get_checkpoint_bytes() const {
-  return is_empty() ? 0 : sizeof(CheckpointRecord) + kRecordKey.size() + marks_.size() * sizeof(SavedMark);
+  return is_empty() ? 0
+                    : sizeof(CheckpointRecord) + kRecordKey.size() +
+                          std::min(marks_.size(), max_saved_count_) * sizeof(SavedMark);
 }
 
 std::string DamageMarks::encode_marks() const {
   std::string value;
-  for (const auto& [key, mark] : marks_) {
+  for (const auto& [key, mark] : std::views::take(marks_, std::min(marks_.size(), max_saved_count_))) {
     const SavedMark saved{key.first, mark.version, key.second};
     value += to_text(get_object_bytes(saved));
   }

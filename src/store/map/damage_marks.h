@@ -33,6 +33,8 @@ class DamageMarks {
   // Returns the marked blocks that follow `previous`.
   std::vector<BlockRange> list_blocks(const BlockRange& previous, size_t max_count) const;
 
+  // A checkpoint omits the marks beyond this size. After a restart, reads find their damage again.
+  void set_checkpoint_limit(uint64_t size_bytes);
   uint64_t get_checkpoint_bytes() const;
   std::string encode_marks() const;
   void restore_marks(std::string_view value);
@@ -44,6 +46,7 @@ class DamageMarks {
   };
 
   std::map<std::pair<SegmentId, uint32_t>, Mark> marks_;
+  size_t max_saved_count_ = SIZE_MAX;
 };
 
 }  // namespace twinblock::store

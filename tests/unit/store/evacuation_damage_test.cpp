@@ -196,12 +196,13 @@ TEST_F(RecurringCorruptionTest, RecordsAndDeletionsFitAfterDamageMarksHaveTakenT
   EXPECT_TRUE(try_write({0, 64, ++version}).is_ok());
 }
 
-using KnownIssueOfRecurringCorruption = RecurringCorruptionTest;
-
-TEST_F(KnownIssueOfRecurringCorruption, RecordsFitAfterAllBlocksAreCorrupt) {
+TEST_F(RecurringCorruptionTest, RecordsFitAfterAllBlocksAreCorrupt) {
   fill_drive(100);
-  const bool has_log_space = can_store_records_after_restarts(20, 8);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_log_space), "has_log_space");
+  ASSERT_TRUE(can_store_records_after_restarts(20, 8));
+  // A read finds the damage of a block whose mark no checkpoint has saved.
+  const size_t saved_count = store->list_damaged_blocks({}, block_count).size();
+  for (uint32_t block = 0; block < block_count; ++block) read(block);
+  EXPECT_GT(store->list_damaged_blocks({}, block_count).size(), saved_count);
 }
 
 TEST_F(EvacuationDamageTest, UnreadableBlocksLeaveSpaceForOverwrites) {
