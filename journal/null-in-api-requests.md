@@ -8,7 +8,8 @@ skipped the checks of `volume_id` and `expected_size_bytes`, and created a volum
 **Cause.** The JSON parser of Protocol Buffers treats a null field as absent. The [earlier fix](unchecked-manager-input.md)
 refused a null only in an array.
 
-**Fix.** The API refuses every null, and an empty `drive`. Its OpenAPI document has never had a nullable field.
+**Fix.** The API refuses every null, and an empty `drive`. Its OpenAPI document has never had a nullable field. The first version missed an empty `drive` in
+the lenient JSON that Protocol Buffers accepts, as a second tester found.
 
 **Cost.** A client that sends null for unset fields must omit them.
 

@@ -52,6 +52,7 @@ def test_api_refuses_arguments_in_the_wrong_part_of_a_request(cluster):
         ("DELETE", "/v1/volumes/data", {"volume_id": None}),
         ("POST", "/v1/targets/target-1/drain", {"drive": None}),
         ("POST", "/v1/targets/target-1/drain", {"drive": ""}),
+        ("POST", "/v1/targets/target-1/drain", "{'drive': '',}"),
     ],
 )
 def test_api_refuses_a_missing_value_that_would_widen_a_request(start_cluster, method, path, body):

@@ -142,9 +142,10 @@ Status check_json_structure(std::string_view json) {
 }
 
 // The parsed request cannot distinguish an empty drive from an absent one, which selects the whole target.
-bool has_empty_drive(std::string_view json) {
+bool mentions_drive(std::string_view json) {
   const Json body = Json::parse(json, nullptr, false);
-  return body.contains("drive") && body["drive"].is_string() && body["drive"].get<std::string>().empty();
+  // The parser of protobuf also accepts single quotes, unquoted keys and trailing commas.
+  return body.is_discarded() ? json.find("drive") != std::string_view::npos : body.contains("drive");
 }
 
 Result<pb::AdminRequest> build_request(const ApiRoute& route, std::string_view name,
@@ -173,7 +174,7 @@ Result<pb::AdminRequest> build_request(const ApiRoute& route, std::string_view n
       return make_error(ErrorCode::kInvalidArgument, "invalid request {}: {}",
                         route.method == "GET" ? "query" : "body", status.message().ToString());
   }
-  if (request.has_change_target() && has_empty_drive(json))
+  if (request.has_change_target() && request.change_target().drive().empty() && mentions_drive(json))
     return Status(ErrorCode::kInvalidArgument,
                   "invalid request body: drive is empty; omit it to select the whole target");
   if (route.name_field != nullptr) {
