@@ -35,6 +35,15 @@ bool does_merge_rely_on_own_map(const ReplicaContext& context) {
          });
 }
 
+// E2: `next` shows that the manager has accepted a copy of this incarnation.
+bool is_promoted(const pb::GroupRecord& active, const pb::GroupRecord& next, const std::string& drive_uuid) {
+  const pb::Replica* before = find_replica(active, drive_uuid);
+  const pb::Replica* after = find_replica(next, drive_uuid);
+  return active.phase() == pb::GROUP_PHASE_SERVING && next.phase() == pb::GROUP_PHASE_SERVING &&
+         before != nullptr && after != nullptr && !is_in_sync(*before) && is_in_sync(*after) &&
+         before->incarnation() == after->incarnation() && before->join_epoch() == after->join_epoch();
+}
+
 ServiceState get_serving_state(const pb::GroupRecord& record) {
   if (record.phase() != pb::GROUP_PHASE_SERVING) return ServiceState::kServingAgents;
   return is_writable(record) ? ServiceState::kServingWrites : ServiceState::kServingReads;
@@ -74,6 +83,7 @@ void Replica::restore(const StoredReplica& stored) {
   active_record_ = stored.report.active_record();
   const auto& drive_uuids = stored.report.installed_drive_uuids();
   installed_drive_uuids_.assign(drive_uuids.begin(), drive_uuids.end());
+  finished_copy_epoch_ = stored.report.finished_copy_epoch();
   dropped_writes_.restore(stored.report);
   mirrored_writes_.restore(stored.report);
   if (stored.has_damage) transition_to(DamageState::kUnhandled);
@@ -91,6 +101,7 @@ pb::ReplicaReport Replica::make_report() const {
   } else {
     report.mutable_installed_drive_uuids()->Add(installed_drive_uuids_.begin(), installed_drive_uuids_.end());
   }
+  report.set_finished_copy_epoch(finished_copy_epoch_);
   report.set_is_serving(is_serving());
   report.set_has_unreadable_blocks(!unreadable_blocks_.is_empty());
   return report;
@@ -145,6 +156,9 @@ void Replica::install(const pb::GroupRecord& record) {
     begin_epoch(epoch);
     installed_epoch_ = epoch;
     has_shared_target_ = has_shared_target(record);
+    const std::string& drive_uuid = drive_.get_store().get_identity().drive_uuid;
+    finished_copy_epoch_ =
+        has_finished_copy_ && is_promoted(active_record_, record, drive_uuid) ? active_record_.epoch() : 0;
     installed_drive_uuids_.clear();
     for (const pb::Replica& member : record.replicas()) installed_drive_uuids_.push_back(member.drive_uuid());
     transition_to(ServiceState::kInstalled);

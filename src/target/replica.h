@@ -173,7 +173,8 @@ class Replica : public AutoUnlinkHook {
   GroupId group_id_;
   pb::GroupRecord active_record_;
   std::vector<std::string> installed_drive_uuids_;
-  bool has_shared_target_ = false;  // In the installed epoch.
+  uint32_t finished_copy_epoch_ = 0;  // See ReplicaReport.
+  bool has_shared_target_ = false;    // In the installed epoch.
   uint32_t applied_join_epoch_ = 0;
   bool has_served_in_sync_ = false;  // In the last epoch that this incarnation began to activate.
 

@@ -54,16 +54,20 @@ uint32_t choose_group_id_offset(const RecoveryEvidence& evidence, Random& random
   return part_index * part_size + random.draw_below(part_size / 2 + 1);
 }
 
+// Adds it if it is missing.
+pb::StoredAssignment& get_assignment(pb::StoredGroup& group, const std::string& drive_uuid) {
+  auto& assignments = *group.mutable_assignments();
+  const auto entry = std::ranges::find(assignments, drive_uuid, &pb::StoredAssignment::drive_uuid);
+  pb::StoredAssignment& assignment = entry == assignments.end() ? *assignments.Add() : *entry;
+  assignment.set_drive_uuid(drive_uuid);
+  return assignment;
+}
+
 // A merge that was interrupted may not have supplied what these replicas lack.
 void restore_unknown_tails(pb::StoredGroup& group) {
   for (const pb::Replica& replica : group.active().replicas()) {
-    if (!replica.has_unknown_tail()) continue;
-    auto& assignments = *group.mutable_assignments();
-    const auto entry =
-        std::ranges::find(assignments, replica.drive_uuid(), &pb::StoredAssignment::drive_uuid);
-    pb::StoredAssignment& assignment = entry == assignments.end() ? *assignments.Add() : *entry;
-    assignment.set_drive_uuid(replica.drive_uuid());
-    assignment.set_may_lack_last_commit(true);
+    if (replica.has_unknown_tail())
+      get_assignment(group, replica.drive_uuid()).set_may_lack_last_commit(true);
   }
 }
 
@@ -109,6 +113,7 @@ class MetadataBuilder {
       store_recovered_epochs(group);
       restore_source_histories(group);
       restore_unknown_tails(group);
+      restore_finished_copies(group);
       cluster_.set_last_group_id(std::max(cluster_.last_group_id(), id));
     }
     cluster_.set_last_group_id(skip_group_ids(cluster_.last_group_id(), base >> kGenerationShift) +
@@ -281,11 +286,25 @@ class MetadataBuilder {
           installed_epochs_[{replica.group_id(), drive.report().drive_uuid()}] =
               std::min(replica.installed_epoch(), replica.active_record().epoch());
         }
+        // A clone may be from before the end of the copy.
+        const uint32_t copy_epoch = has_lost_commits(drive) ? 0 : replica.finished_copy_epoch();
+        const auto [entry, is_new] =
+            finished_copy_epochs_.try_emplace({replica.group_id(), drive.report().drive_uuid()}, copy_epoch);
+        if (!is_new) entry->second = std::min(entry->second, copy_epoch);
         installed_drive_uuids_[replica.group_id()].insert(replica.installed_drive_uuids().begin(),
                                                           replica.installed_drive_uuids().end());
         if (replica.active_record().epoch() > group.active().epoch())
           *group.mutable_active() = replica.active_record();
       }
+    }
+  }
+
+  // E2: the lost metadata had accepted these copies. Each still needs its own proof (E6).
+  void restore_finished_copies(pb::StoredGroup& group) const {
+    for (const pb::Replica& replica : group.active().replicas()) {
+      const auto entry = finished_copy_epochs_.find({group.active().group_id(), replica.drive_uuid()});
+      if (entry == finished_copy_epochs_.end() || entry->second != group.active().epoch()) continue;
+      get_assignment(group, replica.drive_uuid()).set_is_copy_complete(true);
     }
   }
 
@@ -419,8 +438,9 @@ class MetadataBuilder {
   std::set<uint64_t> undescribed_volume_ids_;  // Known only to nodes and to former assignments.
   VolumeIdSet deleted_ids_;
   std::set<std::string> drive_uuids_;
-  std::map<uint32_t, std::set<std::string>> installed_drive_uuids_;        // By group.
-  std::map<std::pair<uint32_t, std::string>, uint32_t> installed_epochs_;  // By group and drive.
+  std::map<uint32_t, std::set<std::string>> installed_drive_uuids_;            // By group.
+  std::map<std::pair<uint32_t, std::string>, uint32_t> installed_epochs_;      // By group and drive.
+  std::map<std::pair<uint32_t, std::string>, uint32_t> finished_copy_epochs_;  // The same.
   std::set<uint32_t> referenced_group_ids_;
   std::map<uint32_t, pb::StoredGroup> groups_;
   std::map<uint64_t, RecoveredVolume> volumes_;

@@ -1,7 +1,5 @@
 // The metadata is lost just after an activation that no surviving replica has stored, and `second` is
 // destroyed.
-#include <gtest/gtest-spi.h>
-
 #include "unit/manager/recovery_fixture.h"
 
 namespace twinblock::manager {
@@ -62,7 +60,7 @@ TEST_F(UnactivatedEpochTest, InstallOnARebootedReplicaCountsOnlyAfterAConfirmati
 // The lost activation has promoted the successor of `first`.
 class LostPromotionTest : public UnactivatedEpochTest {
  protected:
-  bool does_successor_serve(bool has_stored_activation) {
+  bool does_successor_serve(uint32_t copy_age_epochs) {
     start(5);
     first->crash();
     simulation.run_for(3s);
@@ -73,24 +71,20 @@ class LostPromotionTest : public UnactivatedEpochTest {
     EXPECT_THAT(describe_replicas(), testing::ElementsAre(second->name, successor.name));
     crash_manager(0);
     successor.crash();
-    if (!has_stored_activation)
-      *successor.drives[0].replicas.at(record.group_id()).mutable_active_record() = record;
+    pb::ReplicaReport& report = successor.drives[0].replicas.at(record.group_id());
+    *report.mutable_active_record() = record;
+    report.set_finished_copy_epoch(record.epoch() - copy_age_epochs);
     start_targets({first, &successor});
     force_recovery({second});
     return has_served_without_salvage();
   }
 };
 
-TEST_F(LostPromotionTest, SuccessorThatHasStoredItsPromotionServes) {
-  EXPECT_TRUE(does_successor_serve(true));
+TEST_F(LostPromotionTest, SuccessorThatHasInstalledItsPromotionServes) {
+  EXPECT_TRUE(does_successor_serve(0));
 }
 
-using KnownIssueOfLostPromotion = LostPromotionTest;
-
-TEST_F(KnownIssueOfLostPromotion, SuccessorThatHasFinishedItsCopyServes) {
-  const bool has_served = does_successor_serve(false);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_served), "has_served");
-}
+TEST_F(LostPromotionTest, CopyOfAnEarlierEpochDoesNotCount) { EXPECT_FALSE(does_successor_serve(1)); }
 
 }  // namespace
 }  // namespace twinblock::manager

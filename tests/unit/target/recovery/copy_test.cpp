@@ -176,5 +176,23 @@ TEST_F(RecoveryTest, MergesRestartedReplicasBeforeAdmittingClients) {
     EXPECT_THAT(read_blocks(target_index, {0, 1, 2}), ElementsAre("a", "b", "b"));
 }
 
+TEST_F(RecoveryTest, InstallThatPromotesAFinishedCopyIsReportedUntilTheNextInstall) {
+  const auto install_and_restart = [this](const std::vector<Member>& members, bool keeps_join_epoch) {
+    const uint32_t join_epoch = record.replicas(1).join_epoch();
+    plan_epoch(members, pb::GROUP_PHASE_SERVING);
+    if (keeps_join_epoch) record.mutable_replicas(1)->set_join_epoch(join_epoch);
+    send_install(2);
+    EXPECT_TRUE(simulation.run_until([this] { return is_install_confirmed(2); }));
+    crash_target(2);
+    start_target(2);
+    return targets[2]->registration.drives(0).replicas(0).finished_copy_epoch();
+  };
+  fill_blocks({0, 1}, 64, 'a');
+  activate_epoch({{0}, {2, 2}});
+  copy_replica(2);
+  EXPECT_EQ(install_and_restart({{0}, {2}}, true), 2);
+  EXPECT_EQ(install_and_restart({{0}, {2, 4}}, false), 0);
+}
+
 }  // namespace
 }  // namespace twinblock::test
