@@ -54,8 +54,12 @@ class TornCommit final : public Extension {
       for (const std::shared_ptr<Disk>& disk : target.disks) {
         const DriveImage image = read_drive_image(*disk, {&block, 1});
         if (!image.is_intact(block) || !image.runs.at(block).has_data()) continue;
-        if (const std::optional<uint64_t> offset_bytes = find_block_data(*disk, block))
-          disk->flip_bit(*offset_bytes);
+        const std::optional<uint64_t> offset_bytes = find_block_data(*disk, block);
+        if (!offset_bytes) continue;
+        // The inspection's last read can also be that of a map page.
+        std::byte first_byte{};
+        disk->read_bytes(*offset_bytes, {&first_byte, 1});
+        if (first_byte == new_block_.front()) disk->flip_bit(*offset_bytes);
       }
     }
     attachment_.reset();
