@@ -1,5 +1,7 @@
 // The metadata is lost just after an activation that no surviving replica has stored, and `second` is
 // destroyed.
+#include <gtest/gtest-spi.h>
+
 #include "unit/manager/recovery_fixture.h"
 
 namespace twinblock::manager {
@@ -57,10 +59,32 @@ TEST_F(UnactivatedEpochTest, InstallOnARebootedReplicaCountsOnlyAfterAConfirmati
   EXPECT_TRUE(has_served_without_salvage());
 }
 
+using KnownIssueOfUnactivatedEpoch = UnactivatedEpochTest;
+
+TEST_F(KnownIssueOfUnactivatedEpoch, ReplicaThatHasInstalledItAndALaterEpochServes) {
+  start(5);
+  const pb::GroupRecord record = get_group();
+  for (int count = 0; count < 2; ++count) {
+    first->send_heartbeat(parse_message<pb::ShardHeartbeat>(
+        fmt::format("epoch_requests {{ group_id: {} epoch: {} }}", record.group_id(), get_group().epoch())));
+    simulation.run_for(3s);
+  }
+  ASSERT_EQ(get_group().epoch(), record.epoch() + 2);
+  crash_manager(0);
+  add_node("a").epochs[record.group_id()] = record.epoch() + 1;
+  first->crash();
+  *first->drives[0].replicas.at(record.group_id()).mutable_active_record() = record;
+  first->start();
+  force_recovery({second});
+  const bool is_disputed =
+      get_status().DebugString().find("a node has seen a later epoch") != std::string::npos;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_disputed), "is_disputed");
+}
+
 // The lost activation has promoted the successor of `first`.
 class LostPromotionTest : public UnactivatedEpochTest {
  protected:
-  bool does_successor_serve(uint32_t copy_age_epochs) {
+  bool does_successor_serve(uint32_t copy_age_epochs, uint64_t lost_commit_count = 0) {
     start(5);
     first->crash();
     simulation.run_for(3s);
@@ -74,6 +98,7 @@ class LostPromotionTest : public UnactivatedEpochTest {
     pb::ReplicaReport& report = successor.drives[0].replicas.at(record.group_id());
     *report.mutable_active_record() = record;
     report.set_finished_copy_epoch(record.epoch() - copy_age_epochs);
+    successor.drives[0].commit_sequence -= lost_commit_count;
     start_targets({first, &successor});
     force_recovery({second});
     return has_served_without_salvage();
@@ -82,6 +107,10 @@ class LostPromotionTest : public UnactivatedEpochTest {
 
 TEST_F(LostPromotionTest, SuccessorThatHasInstalledItsPromotionServes) {
   EXPECT_TRUE(does_successor_serve(0));
+}
+
+TEST_F(LostPromotionTest, CopyOnADriveWithLostCommitsDoesNotCount) {
+  EXPECT_FALSE(does_successor_serve(0, 1));
 }
 
 TEST_F(LostPromotionTest, CopyOfAnEarlierEpochDoesNotCount) { EXPECT_FALSE(does_successor_serve(1)); }
