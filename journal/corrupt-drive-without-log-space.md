@@ -23,4 +23,4 @@ The rule no longer applies to a file that cannot grow (`SmallSparseFile`).
 **Cost.** Writes of a damaged, full drive fail one zone earlier. In that state each record waits for two checkpoints.
 
 **Open.** The drive stays up, but may refuse all overwrites and repairs, and so the reads that need one. A tester also saw unreadable blocks after both mirrors were
-corrupted by 25% or more, in disjoint blocks. Probably a full replica had stored those versions without data (C6); that was not traced.
+corrupted by 25% or more, in disjoint blocks. [A rejoin had dropped most of their intact copies](rejoin-of-a-full-mirror.md).
