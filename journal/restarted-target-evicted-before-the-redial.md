@@ -8,8 +8,9 @@ leader waits for absent targets. The nodes' reports therefore described attempts
 
 **Wrong guess.** An earlier failure of that drain was attributed to the test, which now waits for the registrations first.
 
-**Fix.** The manager ignores the nodes' reports about a target for 3.5 s after its restart.
+**Fix.** An exclusion needs a report that is at least 3.5 s newer than the target's restart. The first version ignored the earlier reports, so the hold-off for
+several suspects began late: a tester measured a stall of 8.6 s with two restarted targets that were cut from the nodes.
 
-**Cost.** A target that really is unreachable after a restart is excluded 1.5 s later.
+**Cost.** If one or two targets really are unreachable after a restart, IO stalls for up to 4.4 s, instead of 2.1 s and 3.5 s.
 
 **Test.** `FailoverTest.RestartedTargetIsNotEvictedBeforeTheNodesHaveDialedIt`.

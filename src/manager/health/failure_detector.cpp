@@ -230,7 +230,7 @@ void FailureDetector::handle_unreachable_report(
   }
   for (const std::string& name : target_names) {
     const auto target = state_.targets.find(name);
-    if (target != state_.targets.end() && now >= target->second.restart_time + kMaxRedialTime)
+    if (target != state_.targets.end())
       target->second.unreachable_reports[node.name] = target->second.last_unreachable_time = now;
   }
 }
@@ -273,6 +273,7 @@ void FailureDetector::check_unreachable_reports() {
     const size_t required_count = std::max(kMinReporterCount, state_.nodes.size() / kNodesPerRequiredReport);
     if ((target->unreachable_reports.size() >= required_count || is_corroborated(*target)) &&
         now >= std::max(target->registration_time, target->excluded_until) + kReportHoldOff &&
+        target->last_unreachable_time >= target->restart_time + kMaxRedialTime &&
         !has_outdated_address(*target))
       exclude_target(*target);
   }
