@@ -1,4 +1,6 @@
 // R5: a metadata recovery keeps what the drives of a degraded group prove in a salvage.
+#include <gtest/gtest-spi.h>
+
 #include "protocol/group_record.h"
 #include "unit/manager/recovery_fixture.h"
 
@@ -76,6 +78,62 @@ TEST_F(RecoveredSalvageTest, UnmirroredWritesAreKept) {
   simulation.run_for(5s);
   EXPECT_THAT(start_salvage().unmirrored_writes(),
               testing::ElementsAre(testing::Property(&pb::VersionedRange::block_count, 7)));
+}
+
+// The metadata is lost during an automatic salvage that needs the fence history for a pending write (R11).
+// `first` is evicted, and `second` has lost power.
+class RecoveredAutomaticSalvageTest : public RecoveryFixture {
+ protected:
+  void SetUp() override {
+    start(6);
+    for (StubTarget& target : targets) {
+      target.supports_fence_history = target.completes_handovers = true;
+      target.register_again();
+    }
+    evict_first_replica();
+    second->lose_power();
+    simulation.run_for(5s);
+    ASSERT_TRUE(get_group().is_automatic_salvage());
+    ASSERT_NE(get_group().fence_history().first_unfenced_epoch(), 0);
+    crash_manager(0);
+    second->start();
+    force_recovery({});
+    const pb::GroupRecord record = get_group();
+    ASSERT_TRUE(record.is_automatic_salvage());
+    if (record.fence_history().first_unfenced_epoch() == 0) {
+      first->send_heartbeat(parse_message<pb::ShardHeartbeat>(
+          fmt::format("copies {{ group_id: {} unprovable_epoch: {} }}", record.group_id(), record.epoch())));
+    }
+    simulation.run_for(90s);
+  }
+  void evict_first_replica() {
+    for (const char* name : {"a", "b"}) ASSERT_TRUE(attach(add_node(name), "SHARED").is_ok());
+    pb::ControlMessage message;
+    auto& report = *message.mutable_node_report()->add_slow_replicas();
+    report.set_group_id(get_group().group_id());
+    report.set_target_name(first->name);
+    report.set_mean_delay_us(20000);
+    for (int count = 0; count < 20; ++count) {
+      for (const StubNode& node : nodes) node.connection->send(message);
+      simulation.run_for(500ms);
+    }
+  }
+};
+
+TEST_F(RecoveredAutomaticSalvageTest, ConfirmedMirrorJoinsAsACompleteSource) {
+  expect_admin("confirm_drives {}");
+  simulation.run_for(5s);
+  const pb::GroupRecord record = get_group();
+  ASSERT_EQ(record.replicas(0).target_name(), second->name);
+  EXPECT_EQ(record.replicas(0).salvage_source().complete_through_epoch(), record.epoch() - 1);
+}
+
+using KnownIssueOfRecoveredAutomaticSalvage = RecoveredAutomaticSalvageTest;
+
+TEST_F(KnownIssueOfRecoveredAutomaticSalvage, GroupNeedsNoConfirmation) {
+  const bool needs_confirmation = std::ranges::count(get_status().problems(), pb::WAIT_CAUSE_UNPROVEN_REPLICA,
+                                                     &pb::Problem::wait_cause) > 0;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(needs_confirmation), "needs_confirmation");
 }
 
 }  // namespace
