@@ -222,3 +222,7 @@ A seed replays only at its commit. The suffix D stands for `--destroy-data`.
 | 10300030838D | 9d996ef | G4 | As 9400048310, but the intact replica had installed a later proposal, so it no longer showed that the disputed epoch was unused. | [open](unused-epoch-lost-a-group.md) |
 | 10300024380D | 9d996ef | healing | The mirror of an evicted replica was destroyed before the handover, during a fence and 2 s after a restart of all replicas. The automatic salvage could not prove a block. | [open](crash-before-the-handover.md) |
 | 10200034017 | 9d996ef | G2 | Mistake of the simulator. Its fault hit a map page instead of one replica's data, so the read returned the acknowledged write where the check expected the previous one. | fault corrected; passes with it |
+| 10400202913 | 4765c42 | G4 | As 10100019226D. It also fails at b494ea7. | [fixed](lost-promotion.md); passes with the same faults |
+| 10500075158D | 4765c42 | G4 | As 10300030838D, with three copies. A node knew epoch 2, the surviving member had installed epoch 3, and the other never returned. It also fails at b494ea7 and 0fde171. | [open](unused-epoch-lost-a-group.md) |
+| 10500031570D | 4765c42 | G4 | As 10300030838D. The nodes knew epoch 4, whose activation only a replica that was then rolled back had stored. The intact one had installed epoch 5. | [open](unused-epoch-lost-a-group.md); other faults occur at 0fde171, so it passes there |
+| 10400175494 | 4765c42 | healing | Product limit. The metadata was lost during an automatic salvage that had kept a pending write. The repeated salvage could not prove that block, and the rebooted mirror needed `confirm-drives`. | [open](recovery-during-an-automatic-salvage.md); other faults occur at 0fde171, so it passes there |

@@ -10,4 +10,4 @@
 - **Tests:** `UnactivatedEpochTest`. The three seeds pass without a salvage. The model has no node that knows an epoch, so it does not cover this rule.
 - **Cost:** A false confirmation of a drive that was restored to just after that install now also returns old data while its mirror is absent.
 - **Open:** A drive stores only its last install. After a later proposal it no longer shows that it belonged to the disputed epoch, so the salvage still loses
-  the group (seed 10300030838). `KnownIssueOfUnactivatedEpoch` is expected to fail. A fix needs a stored list of installs, and was not tried.
+  the group (seeds 10300030838, 10500031570 and 10500075158). `KnownIssueOfUnactivatedEpoch` is expected to fail. A fix needs a stored list of installs, and was not tried.
