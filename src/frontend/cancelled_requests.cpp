@@ -22,7 +22,7 @@ CancelledRequests::Attempt::~Attempt() {
   if (!is_tracked_ || owner_.is_rate_limited_ || owner_.histories_.size() >= kMaxHistoryCount) return;
   owner_.last_cancellation_time_ = owner_.get_running_time();
   const Duration duration = owner_.last_cancellation_time_ - start_time_;
-  owner_.histories_[key_] = {history_.total_duration + duration, duration};
+  owner_.histories_.emplace(key_, History{history_.total_duration + duration, duration});
 }
 
 // The last attempt gets half of the client's timeout, in which it can still succeed.

@@ -52,7 +52,7 @@ class CancelledRequests {
   const Attachment& attachment_;
   bool is_rate_limited_ = false;
   TimePoint last_cancellation_time_;
-  std::map<Key, History> histories_;
+  std::multimap<Key, History> histories_;  // Equal requests can be cancelled together.
 };
 
 }  // namespace twinblock

@@ -94,6 +94,27 @@ TEST_F(NbdTest, AbortCoversTheResendOfAnIncompleteWrite) {
   }
 }
 
+TEST_F(NbdTest, EqualRequestsOfAClientWithAShortTimeoutGetTheirErrors) {
+  constexpr Duration kClientTimeout = 1s;
+  volume->latency = 1h;
+  for (const size_t request_count : {1, 2, 5}) {
+    size_t pending_count = request_count;
+    const TimePoint deadline = process.get_time() + 12s;
+    while (pending_count > 0 && process.get_time() < deadline) {
+      const auto client = connect();
+      std::vector<std::optional<uint32_t>> results(pending_count);
+      TaskScope requests(process);
+      for (std::optional<uint32_t>& result : results)
+        requests.spawn(store_value(client->read(request_count * kBlockSize, block), result));
+      simulation.run_for(kClientTimeout);
+      pending_count -= std::ranges::count(results, nbd::kIoError);
+      client->close();
+      simulation.run_for(1ms);
+    }
+    EXPECT_EQ(pending_count, 0) << "request_count=" << request_count;
+  }
+}
+
 TEST_F(NbdTest, WrongMagicClosesOnlyThatConnection) {
   const auto other = connect();
   EXPECT_EQ(run(connect()->execute_request({.magic = 0})), kConnectionLost);
