@@ -226,3 +226,6 @@ A seed replays only at its commit. The suffix D stands for `--destroy-data`.
 | 10500075158D | 4765c42 | G4 | As 10300030838D, with three copies. A node knew epoch 2, the surviving member had installed epoch 3, and the other never returned. It also fails at b494ea7 and 0fde171. | [open](unused-epoch-lost-a-group.md) |
 | 10500031570D | 4765c42 | G4 | As 10300030838D. The nodes knew epoch 4, whose activation only a replica that was then rolled back had stored. The intact one had installed epoch 5. | [open](unused-epoch-lost-a-group.md); other faults occur at 0fde171, so it passes there |
 | 10400175494 | 4765c42 | healing | Product limit. The metadata was lost during an automatic salvage that had kept a pending write. The repeated salvage could not prove that block, and the rebooted mirror needed `confirm-drives`. | [open](recovery-during-an-automatic-salvage.md); other faults occur at 0fde171, so it passes there |
+| 10400190020 | 4765c42 | healing | Product bug. Equal discards of an NBD client with a timeout of 1 s replaced each other's sums of cancelled time, so they got no error while the group could not write. It also fails at b494ea7. | [fixed](equal-requests-never-timed-out.md); passes with it |
+| 10400215388 | 4765c42 | continuity | Product bug. The node was not told that the fence after a metadata recovery had completed, so its shared export still counted another attachment and refused three resends. It also fails at b494ea7. | [open](stale-attachment-count.md); `KnownIssueOfSharedExports` |
+| 10500070858D | 4765c42 | G7 | Mistake of the simulator. A random reservation key began with 0xb10c and the next key was 0, which gives the six bytes by which the monitor recognizes block data. The manager sent none. It also fails at b494ea7. | monitor unchanged; still fails |

@@ -1,0 +1,15 @@
+# A resend fails after the last other attachment has ended
+
+**Found by** the simulator, seed 10400215388. Commit b494ea7 fails it too. The bug is open.
+
+**Symptom.** The only attachment of a shared export lost a connection. Three resends got `EIO`, although nobody had read their first transmissions.
+
+**Cause.** A node is not told when another attachment ends. Its state counts that attachment until the manager next sends it, and the export
+marks each write in that time as read and overwritten (F5). The query for the first resend corrects the count, but not the marks.
+In the seed, the other attachment was the one that the manager assumes until the fence after a metadata recovery is complete.
+A peer that was attached when the node last got the state has the same effect, for any time after its detach.
+
+**No fix was tried.** The error is on the safe side. The manager would have to send the state when such a fence completes.
+
+**Test.** `KnownIssueOfSharedExports.ResendSucceedsIfThePeerDetachedBeforeTheWrite`, which is expected to fail.
+`SharedExportTest.ResendSucceedsIfThePeerDetachedBeforeTheAttach` is the same without the trigger.
