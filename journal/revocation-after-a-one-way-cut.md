@@ -6,7 +6,7 @@ succeeded and named no target, while the node kept writing.
 **Cause.** The leader waited for any later message from each shard. One more heartbeat arrives after a one-way cut.
 
 **Fix.** It also waits until, in each group, a replica's target has voted for the revision, or the group's targets are down. After 10 s the
-command fails and names them. Feature level 1 has no votes, so there a shard must still be heard 1 s later. That part has no test.
+command fails and names them. Feature level 1 has no votes, so there a shard must still be heard 1 s later. That delay has no test.
 
 **Wrong guess.** A wait for the votes of all targets failed a revocation because of a stalled target that no IO depended on.
 

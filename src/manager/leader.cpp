@@ -367,11 +367,14 @@ class Leader final : public TermHandler {
     // Heartbeats continue briefly after a one-way cut. Only a vote proves the receipt, and level 1 has none.
     const bool has_votes = state_.get_feature_level() >= FeatureLevel::kLevel2;
     const TimePoint contact_time = has_votes ? start_time : start_time + kOneWayCutDetectionTime;
-    const auto may_serve = [&](const auto& entry) { return may_serve_without(*entry.second, revision); };
+    // With a required revision of 0, every shard that is not silent counts as a recipient.
+    const auto may_serve = [&](const auto& entry) {
+      return may_serve_without(*entry.second, has_votes ? revision : 0);
+    };
     // A target is down only once all its shards are silent, so each of them awaits the drives of the others.
     const auto is_undecided = [&](const Shard& shard) {
-      return !shard.is_silent && (shard.last_contact_time < contact_time ||
-                                  (has_votes && std::ranges::any_of(shard.target->drives, may_serve)));
+      return !shard.is_silent &&
+             (shard.last_contact_time < contact_time || std::ranges::any_of(shard.target->drives, may_serve));
     };
     for (;;) {
       std::set<std::string> names;

@@ -53,12 +53,15 @@ class SecondShardFixture : public QuorumTest {
  protected:
   void start_with_second_shard(bool should_vote) {
     start(5);
+    add_second_shard(should_vote);
+    EXPECT_EQ(get_status().shard_count(), 6);
+  }
+  void add_second_shard(bool should_vote) {
     const pb::ClusterStatus status = get_status();
     shard_.emplace(simulation.add_process(first->name, Role::kTarget), addresses,
                    std::ranges::find(status.targets(), first->name, &pb::TargetStatus::id)->incarnation(),
                    should_vote);
     simulation.run_for(5s);
-    EXPECT_EQ(get_status().shard_count(), 6);
   }
 
  private:
@@ -86,6 +89,38 @@ TEST_P(SecondShardTest, ConfirmsNoRevocationForASilentShard) {
 }
 
 INSTANTIATE_TEST_SUITE_P(WithAndWithoutVote, SecondShardTest, testing::Bool());
+
+using FeatureLevel1RevocationTest = SecondShardFixture;
+
+TEST_F(FeatureLevel1RevocationTest, FailsIfTheShardsOfAllReplicasAreSilent) {
+  start_with_one_group(5, 2);
+  first = &get_replica_target(0);
+  second = &get_replica_target(1);
+  crash_manager(0);
+  crash_manager(1);
+  // The metadata of release 1.0.0. The absent manager keeps the feature level at 1.
+  auto cluster = load_record<pb::StoredCluster>("cluster");
+  cluster.set_format_version(1);
+  cluster.clear_feature_level();
+  cluster.set_revision(load_record<pb::StoredRevision>("revision").revision());
+  metadata.content["cluster"] = cluster.SerializeAsString();
+  metadata.content.erase("revision");
+  metadata.content.erase("voters");
+  for (StubTarget& target : targets) {
+    target.crash();
+    target.metadata_term_id = 0;
+    target.start();
+  }
+  start_manager_process(0);
+  simulation.run_for(30s);
+  add_second_shard(false);
+  ASSERT_EQ(get_status().feature_level(), 1);
+  expect_admin("revoke_credential { certificate_serial: 12345 }");
+  for (StubTarget* target : {first, second}) get_process(*target).pause();
+  simulation.run_for(5s);
+  EXPECT_THAT(run_admin("revoke_credential { certificate_serial: 12346 }").get_status().get_message(),
+              HasSubstr(first->name));
+}
 
 TEST_F(UnconfirmedCommandTest, RevocationFailsUntilTheMirrorsHaveConfirmedIt) {
   const std::string command = "revoke_credential { certificate_serial: 12345 }";
