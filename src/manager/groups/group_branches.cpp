@@ -33,15 +33,17 @@ void add_skipped_epochs(const Group& group, pb::GroupRecord& next) {
 }
 
 // A drive that a recovery has missed can have an epoch within its margin that has acknowledged no write: one
-// in which it served alone, or one that a reporting replica had installed but not activated.
+// in which it served alone, or one that a reporting replica had installed but not activated. An epoch that no
+// reporting drive had installed suggests that they were restored, and lack the writes of earlier epochs.
 bool may_be_harmless(const pb::GroupRecord& record, const pb::EpochGap& margin,
                      const pb::GroupRecord& other) {
-  const pb::RecoveredEpochs& recovered = margin.recovered_epochs();
-  const bool is_unreported = margin.has_recovered_epochs() && other.epoch() > recovered.last_reported_epoch();
-  if (other.replicas_size() < 2) return !is_unreported || !recovered.have_all_replicas_reported();
-  return !is_unreported && std::ranges::any_of(other.replicas(), [&](const pb::Replica& replica) {
-    return find_replica(record, replica.drive_uuid()) != nullptr;
-  });
+  if (margin.has_recovered_epochs() && other.epoch() > margin.recovered_epochs().last_reported_epoch())
+    return false;
+  return other.replicas_size() < 2 || std::ranges::any_of(
+                                          other.replicas(),
+                                          [&](const pb::Replica& replica) {
+                                            return find_replica(record, replica.drive_uuid()) != nullptr;
+                                          });
 }
 
 }  // namespace

@@ -381,13 +381,9 @@ class MetadataBuilder {
   }
 
   // Precondition: last_epoch has no margin yet.
-  void store_recovered_epochs(pb::StoredGroup& group) const {
+  static void store_recovered_epochs(pb::StoredGroup& group) {
     if (group.active().epoch() == 0) return;
-    pb::RecoveredEpochs& epochs = *group.mutable_recovered_epochs();
-    epochs.set_last_reported_epoch(group.last_epoch());
-    epochs.set_have_all_replicas_reported(std::ranges::all_of(
-        group.active().replicas(),
-        [this](const pb::Replica& replica) { return drive_uuids_.contains(replica.drive_uuid()); }));
+    group.mutable_recovered_epochs()->set_last_reported_epoch(group.last_epoch());
   }
 
   // Only a proven group shows that the record of its volume is current. Without one, a resize that seems

@@ -1,4 +1,6 @@
 // A leader whose metadata may be a backup reports nothing that the drives could contradict.
+#include <gtest/gtest-spi.h>
+
 #include "manager/metadata/checksummed_store.h"
 #include "unit/manager/quorum_fixture.h"
 
@@ -250,6 +252,61 @@ TEST_F(RecoveredSiteTest, NewerReplicaThatHasServedAloneIsKept) {
       *newer_target->drives[0].replicas.begin()->second.mutable_active_record()->mutable_replicas();
   replicas.erase(std::ranges::find(replicas, first->name, &pb::Replica::target_name));
   expect_refusal_after_recovery_and_return();
+}
+
+// The restored targets have followed a leader, so the forced recovery proves the group without `second`.
+TEST_F(RecoveredSiteTest, MissedReplicaThatHasServedAloneIsKept) {
+  start(3);
+  simulation.run_for(5s);
+  const Snapshot backup = metadata.content;
+  const auto images = save_images_except(*second);
+  StubTarget& spare = *list_targets_without_replicas().front();
+  spare.is_holding_updates = true;  // It votes, but installs no epoch.
+  first->crash();
+  simulation.run_for(60s);
+  ASSERT_THAT(describe_replicas(), testing::ElementsAre(second->name));
+  crash_manager(0);
+  second->crash();
+  spare.is_holding_updates = false;
+  for (const auto& [target, image] : images) image.reboot(*target);
+  restart_manager(backup, {});
+  expect_admin("confirm_metadata {}");
+  restart_manager({}, {});
+  expect_admin("recover_metadata { allow_missing_targets: true }");
+  simulation.run_for(90s);
+  expect_admin("confirm_drives {}");
+  set_copies_completing(true);
+  simulation.run_for(60s);
+  ASSERT_THAT(describe_replicas(), testing::UnorderedElementsAre(first->name, spare.name));
+  second->start();
+  simulation.run_for(30s);
+  EXPECT_EQ(second->count_replicas(), 1);
+  EXPECT_THAT(run_admin("recover_metadata {}").get_status().get_message(),
+              testing::AllOf(HasSubstr("take out or format"), HasSubstr(second->name)));
+}
+
+using KnownIssueOfRecoveredSite = RecoveredSiteTest;
+
+// Earlier releases omit skipped_epochs.
+TEST_F(KnownIssueOfRecoveredSite, NewerReplicaIsKeptAfterARecoveryByAnEarlierRelease) {
+  restore_site_after_replacement(2);
+  restart_manager({}, {});
+  expect_admin("recover_metadata {}");
+  simulation.run_for(10s);
+  ASSERT_TRUE(complete_copies());
+  const std::string key = fmt::format("group/{}", get_group().group_id());
+  auto group = load_record<pb::StoredGroup>(key);
+  ASSERT_GT(group.active().skipped_epochs_size(), 0);
+  group.mutable_active()->clear_skipped_epochs();
+  Snapshot content = metadata.content;
+  content[key] = group.SerializeAsString();
+  restart_manager(content, {});
+  ASSERT_TRUE(managers[0].manager->is_leader());
+  ASSERT_EQ(newer_target->count_replicas(), 1);
+  newer_target->start();
+  simulation.run_for(30s);
+  const bool is_deleted = newer_target->count_replicas() == 0;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_deleted), "is_deleted");
 }
 
 // A group record lists only its last 32 gaps, and the metadata its last 32 terms.
