@@ -341,7 +341,54 @@ TEST_F(RollbackTest, EachAbsentAttachmentIsJudgedByTheFirstMergeThatItHasMissed)
   EXPECT_TRUE(read_bytes(successor, 0) == make_bytes(2));
 }
 
-using KnownIssueOfAbsentAttachments = RollbackTest;
+class KnownIssueOfAbsentAttachments : public RollbackTest {
+ protected:
+  void merge_mirrors(int merge_count) {
+    for (int count = 0; count < merge_count; ++count) {
+      restart_mirrors({});
+      wait_until_healthy();
+    }
+  }
+  void expect_refusal_of_intact_mirrors(Client& client) {
+    fabric_.reset_connections(client.process, manager_process_);
+    client.process.resume();
+    ASSERT_TRUE(read_bytes(attach(kReadOnly), 0) == make_bytes(1));
+    const bool is_refused = get_read_result(client) == ErrorCode::kDataLoss;
+    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_refused), "is_refused");
+  }
+};
+
+TEST_F(KnownIssueOfAbsentAttachments, AcceptsIntactMirrorsAfterASecondAbsence) {
+  Client& client = attach(kExclusive);
+  client.process.pause();
+  simulation_.run_for(3s);
+  merge_mirrors(1);
+  client.process.resume();
+  simulation_.run_for(5s);
+  ASSERT_EQ(write_bytes(client, 0, make_bytes(1)), ErrorCode::kOk);
+  client.process.pause();
+  fabric_.reset_connections(client.process, manager_process_);
+  simulation_.run_for(3s);
+  merge_mirrors(20);
+  expect_refusal_of_intact_mirrors(client);
+}
+
+// A manager of an earlier release omits retained_merge_sources from the next record.
+TEST_F(KnownIssueOfAbsentAttachments, AcceptsIntactMirrorsAfterAnEpochOfAnEarlierRelease) {
+  Client& client = attach(kExclusive);
+  ASSERT_EQ(write_bytes(client, 0, make_bytes(1)), ErrorCode::kOk);
+  client.process.pause();
+  merge_mirrors(20);
+  manager_.reset();
+  std::string& encoded_group = metadata_.content.at("group/1");
+  pb::StoredGroup group;
+  ASSERT_TRUE(group.ParseFromString(encoded_group));
+  ASSERT_GT(group.active().retained_merge_sources_size(), 0);
+  group.mutable_active()->clear_retained_merge_sources();
+  encoded_group = group.SerializeAsString();
+  merge_mirrors(1);
+  expect_refusal_of_intact_mirrors(client);
+}
 
 // The absences begin at different merges, whose sources together exceed those that the record retains.
 TEST_F(KnownIssueOfAbsentAttachments, FirstOfManyAcceptsIntactMirrors) {
@@ -352,10 +399,7 @@ TEST_F(KnownIssueOfAbsentAttachments, FirstOfManyAcceptsIntactMirrors) {
     ASSERT_TRUE(read_bytes(reader, 0) == make_bytes(1));
     reader.process.pause();
     simulation_.run_for(3s);
-    for (int restart_count = 0; restart_count < 4; ++restart_count) {
-      restart_mirrors({});
-      wait_until_healthy();
-    }
+    merge_mirrors(4);
   }
   for (Client* reader : readers) {
     fabric_.reset_connections(reader->process, manager_process_);

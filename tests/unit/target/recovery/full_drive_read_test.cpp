@@ -125,6 +125,40 @@ TEST_F(FullDriveReadTest, CopyThatHasPassedAVersionWithoutDataDoesNotComplete) {
   EXPECT_EQ(read_block(0, kComparedBlock), "n");
 }
 
+// Target 0 succeeds the evicted target 2, and the mirror fails. KnownIssueOfSkippedHandover starts from this
+// report.
+class FullSuccessorTest : public FullDriveReadTest {
+ protected:
+  bool does_salvage_complete(bool has_refused_write) {
+    activate_epoch({{1}, {2, record.epoch() + 1}});
+    copy_replica(2);
+    activate_epoch({{1}, {2}});
+    simulation.run_for(3s);
+    const uint32_t evicted_epoch = record.epoch();
+    rejoin_full_replica();
+    if (has_refused_write) {
+      write({1}, make_write(kFirstMissingBlock, take_version(), 'n'), false);
+      EXPECT_EQ(read_as_client(kFirstMissingBlock), "n");
+    }
+    crash_target(1);
+    record.set_is_automatic_salvage(true);
+    record.mutable_fence_history()->set_first_unfenced_epoch(1);
+    activate_epoch(
+        {{.target_index = 2, .join_epoch = evicted_epoch + 2, .complete_through_epoch = evicted_epoch},
+         {.target_index = 0, .join_epoch = evicted_epoch + 1, .continuous_since_epoch = evicted_epoch + 1}},
+        pb::GROUP_PHASE_SALVAGING);
+    return wait_for_copy(2, 10s);
+  }
+};
+
+TEST_F(FullSuccessorTest, AutomaticSalvageCompletes) { EXPECT_TRUE(does_salvage_complete(false)); }
+
+TEST_F(FullSuccessorTest, AutomaticSalvageCannotProveARefusedWriteThatAReadHasReturned) {
+  ASSERT_FALSE(does_salvage_complete(true));
+  ASSERT_EQ(targets[2]->heartbeat.copies_size(), 1);
+  EXPECT_EQ(targets[2]->heartbeat.copies(0).unprovable_epoch(), record.epoch());
+}
+
 TEST_F(FullDriveReadTest, CompleteCopyOmitsNoData) {
   rejoin_full_replica();
   copy_replica(0);
