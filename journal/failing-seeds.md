@@ -217,7 +217,7 @@ A seed replays only at its commit. The suffix D stands for `--destroy-data`.
 | 9600091263 | ea3c42b | G2 | Limit of the history checker. The history is linearizable: a search with later invocations constructs an order. | [fixed](undecided-history-after-an-outage.md) |
 | 10000076431 | b494ea7 | healing | Product bug, as 9400048310, with two intact replicas of three. | [fixed](unused-epoch-lost-a-group.md) |
 | 10100019226D, 10100024188D | b494ea7 | G4 | Product limit. The metadata was lost before any target stored the promotion of a finished copy, and the mirror was destroyed. 11000201519D, with eleven crash, loss and metadata faults, looks alike. | [fixed](lost-promotion.md) |
-| 10200093087 | 9d996ef | healing | Product limit. The successor of an evicted replica was full, and stored a write that a read had returned without its data (C6). The mirror was cut off, so the automatic salvage rightly could not prove that block. The mirror returned from a power loss, and needed `confirm-drives` (R9), as in 9600034408. | open; no test of its own |
+| 10200093087 | 9d996ef | healing | Product limit. The successor of an evicted replica was full, and stored a write that a read had returned without its data (C6). The mirror was cut off, so the automatic salvage rightly could not prove that block. The mirror returned from a power loss, and needed `confirm-drives` (R9), as in 9600034408. | open; `FullSuccessorTest` shows the unprovable block, and `KnownIssueOfSkippedHandover` the wait |
 | 10200014578 | 9d996ef | G4 | A lost mark after a loss of the metadata. Not traced. | passes since the [fix of the unused epoch](unused-epoch-lost-a-group.md) |
 | 10300030838D | 9d996ef | G4 | As 9400048310, but the intact replica had installed a later proposal, so it no longer showed that the disputed epoch was unused. | [open](unused-epoch-lost-a-group.md) |
 | 10300024380D | 9d996ef | healing | The mirror of an evicted replica was destroyed before the handover, during a fence and 2 s after a restart of all replicas. The automatic salvage could not prove a block. | [open](crash-before-the-handover.md) |

@@ -40,3 +40,4 @@ The attachment's own newest block is no substitute for that list, because a writ
 
 The record retains up to 64 sources of about 45 bytes, which covers about seven absences that begin at different times. A manager of an earlier
 release drops them, and a second absence is missed if the node's session ends before its first merge. The attachment then refuses, as before.
+`KnownIssueOfAbsentAttachments` shows all three cases.
