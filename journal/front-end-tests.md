@@ -53,4 +53,5 @@ if they exit, and run beside no other test step.
 
 The first fix, both processors on one emulator thread, was worse: it was slower, and in its third run a guest's kernel died
 of a double fault in `__alloc_skb`, which was not traced and has never been seen with a thread per processor. The guests now boot
-and load their modules on one processor, and start the second afterwards. Patches after that point can still hit the race.
+and load their modules on one processor, and start the second afterwards. Patches after that point can still hit the race. One did during the boot of systemd,
+so those guests start the second processor after it.

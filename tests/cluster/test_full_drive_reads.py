@@ -97,7 +97,10 @@ def test_fence_completes_between_cut_mirrors_of_which_one_is_full(start_cluster)
     check_pattern(handle, "data", WRITTEN_BYTES)
 
 
-@known_issue("a fenced write that a full drive has refused is not reverted beside another writer")
+# In about 1% of runs, target-1 keeps no more of the write than fits in the reserve of target-2.
+@known_issue(
+    "a fenced write that a full drive has refused is not reverted beside another writer", is_strict=False
+)
 def test_refused_write_is_readable_beside_a_remaining_writer(start_cluster):
     cluster, server, handle = fill_smaller_mirror(start_cluster, mode="shared")
     other_handle = connect_nbd(cluster.serve("data", mode="shared").get_uri())

@@ -35,6 +35,9 @@ class SystemdNode(GuestNode):
             ip address delete 127.0.0.1/8 dev lo  # systemd has added it again.
             systemctl daemon-reload
             systemctl start systemd-journald systemd-udevd
+            # The first cgroups make the kernel patch its code; see KERNEL_ARGUMENTS.
+            echo 1 >/sys/devices/system/cpu/cpu1/online
+            [ "$(nproc)" = 2 ]
             """
         )
 
