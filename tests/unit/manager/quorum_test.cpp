@@ -453,14 +453,8 @@ TEST_F(QuorumTest, FeatureLevelRisesOnceEveryManagerAndTargetIsKnownToBeNew) {
   crash_manager(0);
   crash_manager(1);
   // The metadata and the drives as release 1.0.0 leaves them.
-  auto cluster = load_record<pb::StoredCluster>("cluster");
-  EXPECT_EQ(cluster.format_version(), 2);
-  cluster.set_format_version(1);
-  cluster.clear_feature_level();
-  cluster.set_revision(load_record<pb::StoredRevision>("revision").revision());
-  metadata.content["cluster"] = cluster.SerializeAsString();
-  metadata.content.erase("revision");
-  metadata.content.erase("voters");
+  EXPECT_EQ(load_record<pb::StoredCluster>("cluster").format_version(), 2);
+  downgrade_metadata();
   for (StubTarget& target : targets) {
     target.crash();
     target.metadata_term_id = 0;

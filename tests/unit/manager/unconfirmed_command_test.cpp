@@ -98,14 +98,7 @@ TEST_F(FeatureLevel1RevocationTest, FailsIfTheShardsOfAllReplicasAreSilent) {
   second = &get_replica_target(1);
   crash_manager(0);
   crash_manager(1);
-  // The metadata of release 1.0.0. The absent manager keeps the feature level at 1.
-  auto cluster = load_record<pb::StoredCluster>("cluster");
-  cluster.set_format_version(1);
-  cluster.clear_feature_level();
-  cluster.set_revision(load_record<pb::StoredRevision>("revision").revision());
-  metadata.content["cluster"] = cluster.SerializeAsString();
-  metadata.content.erase("revision");
-  metadata.content.erase("voters");
+  downgrade_metadata();  // The absent manager keeps the feature level at 1.
   for (StubTarget& target : targets) {
     target.crash();
     target.metadata_term_id = 0;
