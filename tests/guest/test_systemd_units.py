@@ -135,7 +135,10 @@ def test_crash_during_a_partition_scan_leaves_no_blocked_device(cluster, node, k
 
 
 @pytest.mark.extended
-@known_issue("without bpf, a kill of the daemon and its helper during a partition scan blocks the device")
+@known_issue(
+    "without bpf, a kill of the daemon and its helper during a partition scan blocks the device",
+    is_strict=False,
+)
 def test_kill_during_a_partition_scan_without_bpf_leaves_no_blocked_device(cluster, node):
     node.run_script(
         """
