@@ -229,3 +229,4 @@ A seed replays only at its commit. The suffix D stands for `--destroy-data`.
 | 10400190020 | 4765c42 | healing | Product bug. Equal discards of an NBD client with a timeout of 1 s replaced each other's sums of cancelled time, so they got no error while the group could not write. It also fails at b494ea7. | [fixed](equal-requests-never-timed-out.md); passes with it |
 | 10400215388 | 4765c42 | continuity | Product bug. The node was not told that the fence after a metadata recovery had completed, so its shared export still counted another attachment and refused three resends. It also fails at b494ea7. | [open](stale-attachment-count.md); `KnownIssueOfSharedExports` |
 | 10500070858D | 4765c42 | G7 | Mistake of the simulator. A random reservation key began with 0xb10c and the next key was 0, which gives the six bytes by which the monitor recognizes block data. The manager sent none. It also fails at b494ea7. | monitor unchanged; still fails |
+| 10700013788D | 0fde171 | R8 | Mistake of the simulator. A read had repaired and returned an unacknowledged write, and both its copies were then corrupted. The `syncing` replica had it settled, so the returning mirror rightly dropped its older block. The check reads only the flags of the source. It also fails at b494ea7. | oracle unchanged |
