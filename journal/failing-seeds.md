@@ -230,3 +230,5 @@ A seed replays only at its commit. The suffix D stands for `--destroy-data`.
 | 10400215388 | 4765c42 | continuity | Product bug. The node was not told that the fence after a metadata recovery had completed, so its shared export still counted another attachment and refused three resends. It also fails at b494ea7. | [open](stale-attachment-count.md); `KnownIssueOfSharedExports` |
 | 10500070858D | 4765c42 | G7 | Mistake of the simulator. A random reservation key began with 0xb10c and the next key was 0, which gives the six bytes by which the monitor recognizes block data. The manager sent none. It also fails at b494ea7. | monitor unchanged; still fails |
 | 10700013788D | 0fde171 | R8 | Mistake of the simulator. A read had repaired and returned an unacknowledged write, and both its copies were then corrupted. The `syncing` replica had it settled, so the returning mirror rightly dropped its older block. The check reads only the flags of the source. It also fails at b494ea7. | oracle unchanged |
+| 10600123303 | b494ea7 | continuity | As 10400215388, on an exclusive export with overlapping writes. The managers restarted while it resumed, and the node kept the count that included its previous attachment. It also fails at 4765c42. | [open](stale-attachment-count.md) |
+| 10700016617D | b494ea7 | continuity | Mistake of the simulator. The node lost power during an attach that the manager had committed, and attached again. The first attachment stayed, so the shared export refused a resend, as documented. The oracle counts an attach that has not returned only for another node. | oracle unchanged; only some later commits fail it |
