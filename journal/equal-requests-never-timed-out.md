@@ -8,7 +8,10 @@ G5 promises an error once the attempts add up to 10 s.
 **Cause.** The export [adds up the cancelled attempts](short-client-timeout.md) by range and checksum, and kept one sum for each.
 Equal requests that a close cancelled together replaced each other's sums, so all but one started from zero again.
 
-**Fix.** Each cancelled request leaves its own sum, and each resend takes one. The limit of 65,536 sums and their expiry are unchanged.
+**Fix.** Each cancelled request leaves its own sum, and each resend takes the largest. The limit of 65,536 sums and their expiry are unchanged.
+
+**Regression.** The first version took the oldest sum. A tester, which is a model, abandoned eight equal reads, and one resent read then cycled through their sums
+for 75 s (`NbdTest.AbandonedEqualRequestsDoNotDelayTheErrorOfAResentOne`).
 
 **Test.** `NbdTest.EqualRequestsOfAClientWithAShortTimeoutGetTheirErrors`. The seed passes.
 

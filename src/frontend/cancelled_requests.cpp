@@ -1,5 +1,7 @@
 #include "frontend/cancelled_requests.h"
 
+#include <algorithm>
+
 namespace twinblock {
 namespace {
 
@@ -15,7 +17,11 @@ CancelledRequests::Attempt::Attempt(CancelledRequests& owner, WriteRecord::Proto
       is_tracked_(protocol == WriteRecord::Protocol::kNbd) {
   if (!is_tracked_ || owner_.histories_.empty()) return;
   if (start_time_ > owner_.last_cancellation_time_ + kMaxResendDelay) owner_.histories_.clear();
-  if (const auto node = owner_.histories_.extract(key_)) history_ = node.mapped();
+  // The longest history, or a resend would cycle through those of abandoned requests.
+  const auto [first, last] = owner_.histories_.equal_range(key_);
+  const auto longest = std::ranges::max_element(
+      first, last, {}, [](const auto& entry) { return entry.second.total_duration; });
+  if (longest != last) history_ = owner_.histories_.extract(longest).mapped();
 }
 
 CancelledRequests::Attempt::~Attempt() {

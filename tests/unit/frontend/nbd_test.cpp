@@ -115,6 +115,23 @@ TEST_F(NbdTest, EqualRequestsOfAClientWithAShortTimeoutGetTheirErrors) {
   }
 }
 
+TEST_F(NbdTest, AbandonedEqualRequestsDoNotDelayTheErrorOfAResentOne) {
+  volume->latency = 1h;
+  std::optional<uint32_t> result;
+  const TimePoint deadline = process.get_time() + 12s;
+  for (size_t request_count = 8; !result && process.get_time() < deadline; request_count = 1) {
+    const auto client = connect();
+    TaskScope requests(process);
+    for (size_t index = 0; index < request_count; ++index)
+      requests.spawn(store_value(client->read(0, block), result));
+    simulation.run_for(1s);
+    requests.cancel_all();
+    client->close();
+    simulation.run_for(1ms);
+  }
+  EXPECT_EQ(result, nbd::kIoError);
+}
+
 TEST_F(NbdTest, WrongMagicClosesOnlyThatConnection) {
   const auto other = connect();
   EXPECT_EQ(run(connect()->execute_request({.magic = 0})), kConnectionLost);
