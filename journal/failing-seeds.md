@@ -27,6 +27,10 @@ The goal is 1,000,000 new seeds without a failure, a quarter of them with `--des
 | 226b61c | 1,076,030 | 4 | 1 |
 | 51a189d | 500,000 | 2 | 0 |
 | c003f25, a2a942d | 500,000 | 3 | 0 |
+| b494ea7 | 115,078 | 3 | 0 |
+| 9d996ef | 135,526 | 5 | 0 |
+| 4765c42 | 356,394 | 7 | 0 |
+| 03e0ff7 | 446,409 | 11 | 1 |
 
 The causes of the first four rows are in the entries on the simulator's oracle, the metadata quorum, cloned targets, merges onto
 full drives and unreturned calls. Most failures at a24dcda and 74ae06a came from one regression each. Evictions, the space rules and
@@ -237,3 +241,6 @@ A seed replays only at its commit. The suffix D stands for `--destroy-data`.
 | 10600193612 | 0fde171 | E1 | Both members of an epoch were destroyed, and the operator erased the metadata. A second forced recovery issued that epoch number again, for a salvage from an older replica. Why it skipped too few numbers was not traced. It also fails at b494ea7. | open; no test |
 | 10600240955 | 0fde171 | healing | Probably as 10400175494. The metadata was restored during an automatic salvage, and all targets then lost power. The repeated salvage could not prove a block. It also fails at b494ea7. | [open](recovery-during-an-automatic-salvage.md) |
 | 10700080304D | 0fde171 | healing | A call of a front-end client did not return. Not traced. It also fails at b494ea7. | passes at eb2ea40, for an unknown reason |
+| 10700093917D | 03e0ff7 | healing | The manager waits for a majority of the targets. It also fails at b494ea7. | not traced |
+| 10700095567D | 03e0ff7 | healing | `recover-metadata` is refused because a group "has served without drives that had later writes", and the simulated operator takes out no drive. It passes at b494ea7, so the refusal may be a false one of the [stricter rule for skipped epochs](newer-replica-beside-a-restored-mirror.md). | not traced |
+| 10700104327D | 03e0ff7 | G7 | The same message as 10500070858D. | not traced |
