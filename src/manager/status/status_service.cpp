@@ -63,6 +63,9 @@ pb::ClusterStatus StatusService::inspect_cluster(ProblemList& problems) {
   status.set_history_id(state_.cluster->history_id());
   status.set_volume_count(state_.volumes.size());
   status.set_group_count(state_.groups.size());
+  if (state_.groups.empty() && state_.get_feature_level() >= FeatureLevel::kLevel2 &&
+      state_.voters->names_size() < std::ssize(state_.targets))
+    status.set_has_pending_voters(true);
   status.set_node_count(state_.nodes.size());
   status.set_attachment_count(state_.attachments.size());
   *status.mutable_load() = loads_.get_cluster_load();
