@@ -1,4 +1,6 @@
 // M5: a metadata recovery that misses drives leads neither to old data nor to an old volume record.
+#include <gtest/gtest-spi.h>
+
 #include "manager/metadata/target_list.h"
 #include "unit/manager/recovery_fixture.h"
 
@@ -99,6 +101,23 @@ TEST_F(ForcedRecoveryTest, MissedReplicaWithAWitnessNeedsNoOperatorBesideAFailed
   second->drives.push_back({.uuid = "failed-drive", .health = pb::DRIVE_HEALTH_FAILED});
   second->has_followed_leader = false;
   start_targets({second, &replacement});
+  EXPECT_TRUE(complete_copies());
+}
+
+using KnownIssueOfMissedTarget = ForcedRecoveryTest;
+
+// A target of release 1.0.0 cannot prove that its drive was not restored.
+TEST_F(KnownIssueOfMissedTarget, MissedReplicasWithoutWitnessesNeedNoOperator) {
+  StubTarget& replacement = replace_first_replica();
+  for (StubTarget* target : {second, &replacement}) {
+    target->keeps_witnesses = target->has_followed_leader = false;
+    target->drives[0].history.Clear();
+  }
+  force_recovery({second, &replacement});
+  start_targets({second, &replacement});
+  const bool is_healthy = complete_copies();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_healthy), "is_healthy");
+  expect_admin("confirm_metadata { accept_unproven_groups: true }");
   EXPECT_TRUE(complete_copies());
 }
 
