@@ -73,6 +73,26 @@ void invalidate_salvage_sources(ClusterState& state, Group& group) {
   }
 }
 
+// R5. A drive has shown the metadata recovery an install without its activation, and may have been restored
+// to that state. It is absent now, so the salvage does not ask for its proof.
+bool may_have_lost_activation(const Group& group) {
+  const uint32_t installed_epoch = group.stored->recovered_epochs.last_reported_epoch();
+  if (installed_epoch <= group.get_active().epoch()) return false;
+  int unverified_count = 0;
+  for (const ReplicaAssignment& assignment : group.assignments) {
+    const Drive& drive = *assignment.drive;
+    if (assignment.stored->is_rolled_back() ||
+        (!drive.is_reachable() && !(has_registered(drive) && is_proven(group, assignment)))) {
+      ++unverified_count;
+      if (!drive.is_reachable()) continue;
+    }
+    const auto install = drive.inactive_epochs.find(group.get_id());
+    if (install != drive.inactive_epochs.end() && install->second == installed_epoch) return false;
+  }
+  // An acknowledged write was on two drives.
+  return unverified_count >= 2;
+}
+
 void prepare_disputed_salvage(ClusterState& state, Group& group) {
   invalidate_salvage_sources(state, group);
   // The versions of the lost blocks must exceed those of the disputed epoch.
@@ -116,6 +136,7 @@ void rule_out_unrecorded_epochs(ClusterState& state, Group& group) {
     store_proposal(state, group);
   }
   if (group.is_epoch_disputed && group.is_salvage_requested) prepare_disputed_salvage(state, group);
+  if (group.is_salvage_requested && may_have_lost_activation(group)) invalidate_salvage_sources(state, group);
   if (!group.stored->is_unproven) return;
   // Once this metadata knows the rollbacks too, E2 enforces them, and recognizes an intact image that
   // returns.

@@ -80,36 +80,54 @@ TEST_F(RecoveredSalvageTest, UnmirroredWritesAreKept) {
               testing::ElementsAre(testing::Property(&pb::VersionedRange::block_count, 7)));
 }
 
-using KnownIssueOfRestoredActivation = RecoveredSalvageTest;
+// Of the members of the last epoch, `second` is destroyed, and `successor` reports only the install to the
+// recovery. `first` is a syncing replica of the previous epoch.
+class RestoredActivationTest : public RecoveredSalvageTest {
+ protected:
+  void recover_without_activation(bool has_successor_rebooted) {
+    stop_first_replica(4);
+    successor = &get_replica_target(1);
+    start_targets({first});
+    const pb::GroupRecord record = get_group();
+    ASSERT_EQ(record.replicas_size(), 3);
+    first->crash();
+    simulation.run_for(5s);
+    ASSERT_GT(get_group().epoch(), record.epoch());
+    crash_manager(0);
+    if (has_successor_rebooted) {
+      successor->lose_power();
+      successor->has_followed_leader = true;  // After its reboot, so M5 trusts its record.
+    } else {
+      successor->crash();
+    }
+    *successor->drives[0].replicas.at(record.group_id()).mutable_active_record() = record;
+    start_targets({first, successor});
+    force_recovery({second});
+    successor->crash();
+    simulation.run_for(5s);
+  }
+  bool does_salvage_trust_first_replica() {
+    start_task(call_admin(fmt::format("salvage_volume {{ name: 'v' assumed_lost: ['{}', '{}'] }}",
+                                      second->drives[0].uuid, successor->drives[0].uuid)));
+    simulation.run_for(1s);
+    const pb::GroupRecord salvage = get_group();
+    EXPECT_EQ(salvage.phase(), pb::GROUP_PHASE_SALVAGING);
+    const pb::Replica* source = find_replica(salvage, first->drives[0].uuid);
+    EXPECT_NE(source, nullptr);
+    return source != nullptr && source->salvage_source().continuous_since_epoch() != 0;
+  }
 
-// Of the members of the last epoch, `second` is destroyed, and `successor` is restored to before its
-// activation.
-TEST_F(KnownIssueOfRestoredActivation, ReplicaThatMissedTheLastEpochProvesNoBlock) {
-  stop_first_replica(4);
-  StubTarget& successor = get_replica_target(1);
-  start_targets({first});
-  const pb::GroupRecord record = get_group();
-  ASSERT_EQ(record.replicas_size(), 3);
-  first->crash();
-  simulation.run_for(5s);
-  ASSERT_GT(get_group().epoch(), record.epoch());
-  crash_manager(0);
-  successor.lose_power();
-  successor.has_followed_leader = true;  // After its reboot, so M5 trusts its record.
-  *successor.drives[0].replicas.at(record.group_id()).mutable_active_record() = record;
-  start_targets({first, &successor});
-  force_recovery({second});
-  successor.crash();
-  simulation.run_for(5s);
-  start_task(call_admin(fmt::format("salvage_volume {{ name: 'v' assumed_lost: ['{}', '{}'] }}",
-                                    second->drives[0].uuid, successor.drives[0].uuid)));
-  simulation.run_for(1s);
-  const pb::GroupRecord salvage = get_group();
-  ASSERT_EQ(salvage.phase(), pb::GROUP_PHASE_SALVAGING);
-  const pb::Replica* source = find_replica(salvage, first->drives[0].uuid);
-  ASSERT_NE(source, nullptr);
-  const uint32_t since_epoch = source->salvage_source().continuous_since_epoch();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(since_epoch, 0), "since_epoch");
+  StubTarget* successor = nullptr;
+};
+
+TEST_F(RestoredActivationTest, ReplicaThatMissedTheLastEpochProvesNoBlock) {
+  recover_without_activation(true);
+  EXPECT_FALSE(does_salvage_trust_first_replica());
+}
+
+TEST_F(RestoredActivationTest, InstallOnAWitnessedDriveKeepsTheProofOfTheOtherReplica) {
+  recover_without_activation(false);
+  EXPECT_TRUE(does_salvage_trust_first_replica());
 }
 
 // The metadata is lost during an automatic salvage that needs the fence history for a pending write (R11).
