@@ -68,6 +68,17 @@ bool may_have_used_dropped_gap(const pb::GroupRecord& record, const pb::GroupRec
          other.epoch() < record.skipped_epochs(0).first_epoch();
 }
 
+bool may_have_used_unlisted_margin(const pb::GroupRecord& record, const pb::GroupRecord& other) {
+  if (other.epoch() == 0 || has_used_skipped_epoch(record, other)) return false;
+  const uint32_t last_unlisted_epoch =
+      record.first_listed_branch_epoch() == 0 ? record.epoch() : record.first_listed_branch_epoch() - 1;
+  if (other.epoch() < last_unlisted_epoch) return last_unlisted_epoch > kMinEpochMargin;
+  return std::ranges::any_of(record.skipped_epochs(), [&](const pb::EpochGap& gap) {
+    return !gap.has_recovered_epochs() && other.epoch() >= gap.first_epoch() &&
+           other.epoch() <= gap.last_epoch();
+  });
+}
+
 void add_branches(ClusterState& state, const Group& group, pb::GroupRecord& next) {
   const pb::GroupRecord& active = group.get_active();
   auto& branches = *next.mutable_branches() = active.branches();

@@ -18,6 +18,10 @@ bool has_used_skipped_epoch(const pb::GroupRecord& record, const pb::GroupRecord
 // dropped. The record of a long-absent former replica is that old too.
 bool may_have_used_dropped_gap(const pb::GroupRecord& record, const pb::GroupRecord& other);
 
+// Whether `other` may be within the margin of a metadata recovery by an earlier release, which `record` lists
+// without the recovered epochs, or not at all. The record of a former replica can have the same epoch.
+bool may_have_used_unlisted_margin(const pb::GroupRecord& record, const pb::GroupRecord& other);
+
 // Gives `next` the branches and skipped epochs of the active record, and the new ones that are due.
 void add_branches(ClusterState& state, const Group& group, pb::GroupRecord& next);
 

@@ -27,7 +27,9 @@ bool detect_diverged_shard(ClusterState& state, SessionId id, const std::string&
       if (has_unknown_branch || (!is_given_up && record.epoch() > group->get_active().epoch()))
         outdated_groups.push_back(group);
       // M2. The drive may have been added after the backup from which this metadata descends.
-      const bool may_be_newer = !is_listed && may_have_used_dropped_gap(group->get_active(), record);
+      const bool may_be_newer = !is_listed && (may_have_used_dropped_gap(group->get_active(), record) ||
+                                               (state.cluster->recovery_base_id() != 0 &&
+                                                may_have_used_unlisted_margin(group->get_active(), record)));
       if (!has_unknown_branch && !is_given_up && !may_be_newer) continue;
       shard.drive_paths.insert(drive.report().path());
       shard.group_ids.insert(replica.group_id());

@@ -1,6 +1,5 @@
 // A leader whose metadata may be a backup reports nothing that the drives could contradict.
-#include <gtest/gtest-spi.h>
-
+#include "manager/groups/group_branches.h"
 #include "manager/metadata/checksummed_store.h"
 #include "unit/manager/quorum_fixture.h"
 
@@ -285,10 +284,8 @@ TEST_F(RecoveredSiteTest, MissedReplicaThatHasServedAloneIsKept) {
               testing::AllOf(HasSubstr("take out or format"), HasSubstr(second->name)));
 }
 
-using KnownIssueOfRecoveredSite = RecoveredSiteTest;
-
-// Earlier releases omit skipped_epochs.
-TEST_F(KnownIssueOfRecoveredSite, NewerReplicaIsKeptAfterARecoveryByAnEarlierRelease) {
+// Earlier releases omit skipped_epochs and first_listed_branch_epoch.
+TEST_F(RecoveredSiteTest, NewerReplicaIsKeptAfterARecoveryByAnEarlierRelease) {
   restore_site_after_replacement(2);
   restart_manager({}, {});
   expect_admin("recover_metadata {}");
@@ -298,6 +295,7 @@ TEST_F(KnownIssueOfRecoveredSite, NewerReplicaIsKeptAfterARecoveryByAnEarlierRel
   auto group = load_record<pb::StoredGroup>(key);
   ASSERT_GT(group.active().skipped_epochs_size(), 0);
   group.mutable_active()->clear_skipped_epochs();
+  group.mutable_active()->clear_first_listed_branch_epoch();
   Snapshot content = metadata.content;
   content[key] = group.SerializeAsString();
   restart_manager(content, {});
@@ -305,8 +303,26 @@ TEST_F(KnownIssueOfRecoveredSite, NewerReplicaIsKeptAfterARecoveryByAnEarlierRel
   ASSERT_EQ(newer_target->count_replicas(), 1);
   newer_target->start();
   simulation.run_for(30s);
-  const bool is_deleted = newer_target->count_replicas() == 0;
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_deleted), "is_deleted");
+  EXPECT_EQ(newer_target->count_replicas(), 1);
+  EXPECT_THAT(get_status().DebugString(), HasSubstr("PROBLEM_CAUSE_DRIVE_DIVERGED"));
+}
+
+TEST(UnlistedMarginTest, OnlyEpochsThatAnEarlierReleaseMayHaveSkippedCount) {
+  const auto may_be_in_margin = [](const std::string& record, uint32_t epoch) {
+    pb::GroupRecord other = parse_message<pb::GroupRecord>("replicas {}");
+    other.set_epoch(epoch);
+    return may_have_used_unlisted_margin(parse_message<pb::GroupRecord>(record), other);
+  };
+  EXPECT_FALSE(may_be_in_margin("epoch: 1024", 5));
+  EXPECT_FALSE(may_be_in_margin("epoch: 2000 first_listed_branch_epoch: 1", 5));
+  EXPECT_TRUE(may_be_in_margin("epoch: 2000 first_listed_branch_epoch: 1027", 5));
+  EXPECT_FALSE(may_be_in_margin("epoch: 2000 first_listed_branch_epoch: 1027", 1026));
+  // The upgrade has preceded the first activation after the recovery.
+  const std::string prefix =
+      "epoch: 2000 first_listed_branch_epoch: 2 skipped_epochs { first_epoch: 2 last_epoch: 1999 ";
+  EXPECT_TRUE(may_be_in_margin(prefix + "}", 5));
+  EXPECT_FALSE(may_be_in_margin(prefix + "}", 1));
+  EXPECT_FALSE(may_be_in_margin(prefix + "recovered_epochs { last_reported_epoch: 5 } }", 5));
 }
 
 // A group record lists only its last 32 gaps, and the metadata its last 32 terms.
