@@ -237,8 +237,8 @@ A seed replays only at its commit. The suffix D stands for `--destroy-data`.
 | 10600123303 | b494ea7 | continuity | As 10400215388, on an exclusive export with overlapping writes. The managers restarted while it resumed, and the node kept the count that included its previous attachment. It also fails at 4765c42. | [open](stale-attachment-count.md) |
 | 10700016617D | b494ea7 | continuity | Mistake of the simulator. The node lost power during an attach that the manager had committed, and attached again. The first attachment stayed, so the shared export refused a resend, as documented. The oracle counts an attach that has not returned only for another node. | oracle unchanged; only some later commits fail it |
 | 10700046304D | b494ea7 | continuity | Mistake of the simulator. A partial write rightly failed: its block was zeroed on the only running replica. Zeroing had also left that drive's image unable to open, so the oracle took the running replica for missing and listed no damaged block (inferred from its code). It also fails at 4765c42. | oracle unchanged; still fails |
-| 10700061293D | 0fde171 | G2 | Product limit. One member of the last epoch was destroyed, the other was rolled back without a witness, and the metadata was lost. A salvage returned the old block of a replica that had missed that epoch. It also fails at b494ea7. | [open](restored-activation.md) |
-| 10600193612 | 0fde171 | E1 | Both members of an epoch were destroyed, and the operator erased the metadata. A second forced recovery issued that epoch number again, for a salvage from an older replica. Why it skipped too few numbers was not traced. It also fails at b494ea7. | open; no test |
+| 10700061293D | 0fde171 | G2 | Product limit. One member of the last epoch was destroyed, the other was rolled back without a witness, and the metadata was lost. A salvage returned the old block of a replica that had missed that epoch. It also fails at b494ea7. | [fixed](restored-activation.md) |
+| 10600193612 | 0fde171 | E1 | Both members of an epoch were destroyed, and the operator erased the metadata. A second forced recovery issued that epoch number again, for a salvage from an older replica. Both had started from epoch 3, and drew nearly the same random margin. It also fails at b494ea7. | [open](equal-recovery-margins.md) |
 | 10600240955 | 0fde171 | healing | Probably as 10400175494. The metadata was restored during an automatic salvage, and all targets then lost power. The repeated salvage could not prove a block. It also fails at b494ea7. | [open](recovery-during-an-automatic-salvage.md) |
 | 10700080304D | 0fde171 | healing | A call of a front-end client did not return. Not traced. It also fails at b494ea7. | passes at eb2ea40, for an unknown reason |
 | 10700093917D | 03e0ff7 | healing | The manager waits for a majority of the targets. It also fails at b494ea7. | not traced |

@@ -6,5 +6,10 @@
   The other member lost its last commit in an undetected rollback; by the trace's order, that commit was the activation. The nodes were fenced, and the
   metadata was lost. The recovery therefore had no evidence that epoch 4 had served (M5). The operator then removed the restored drive, which still had the
   requests, and the remaining replica proved its old block (R5). The recovered record was inferred, not printed.
-- **Fix:** None was tried. A salvage could distrust the record once it gives up a drive that M5 had counted, which would mark intact blocks as lost in other cases.
-- **Test:** `KnownIssueOfRestoredActivation` is expected to fail. Without the rollback, its replica proves no block.
+- **Fix:** A salvage asks only reachable drives for a proof, so removing the restored one also removed the question. The recovery stores the highest
+  reported install. If that is above the record, no reachable drive still shows it, and two drives of the group are rolled back or absent without a proof,
+  a requested salvage proves no block. The seed passes.
+- **Rejected:** The same rule without a reported install. It would lose the blocks of an intact `syncing` replica whenever the complete one and a former
+  one are gone. A restore to before the install therefore stays [undetectable](indistinguishable-restores.md).
+- **Cost:** If the absent drive had only rebooted, that salvage marks current blocks as lost. A new leader has no proof for a drive that has not registered with it.
+- **Tests:** `RestoredActivationTest`.

@@ -1,4 +1,6 @@
 // A leader whose metadata may be a backup reports nothing that the drives could contradict.
+#include <gtest/gtest-spi.h>
+
 #include "manager/groups/group_branches.h"
 #include "manager/metadata/checksummed_store.h"
 #include "unit/manager/quorum_fixture.h"
@@ -323,6 +325,34 @@ TEST(UnlistedMarginTest, OnlyEpochsThatAnEarlierReleaseMayHaveSkippedCount) {
   EXPECT_TRUE(may_be_in_margin(prefix + "}", 5));
   EXPECT_FALSE(may_be_in_margin(prefix + "}", 1));
   EXPECT_FALSE(may_be_in_margin(prefix + "recovered_epochs { last_reported_epoch: 5 } }", 5));
+}
+
+using KnownIssueOfRepeatedRecovery = QuorumTest;
+
+// No drive has seen an earlier recovery, so only the random margin tells their epochs apart.
+TEST_F(KnownIssueOfRepeatedRecovery, RecoveriesFromTheSameDrivesIssueDistinctEpochs) {
+  start(2);
+  simulation.run_for(5s);
+  const std::string key = fmt::format("group/{}", get_group().group_id());
+  const TargetImage image(*first);
+  const pb::TargetList target_list = first->target_list;
+  crash_manager(0);
+  second->crash();
+  std::set<uint32_t> epochs;
+  bool is_epoch_reused = false;
+  for (int count = 0; count < 1000 && !is_epoch_reused; ++count) {
+    image.reboot(*first);
+    first->target_list = target_list;
+    metadata.content.clear();
+    start_manager_process(0);
+    simulation.run_for(10s);
+    expect_admin("recover_metadata { allow_missing_targets: true }");
+    const uint32_t epoch = load_record<pb::StoredGroup>(key).last_epoch();
+    ASSERT_GT(epoch, kMinEpochMargin);
+    is_epoch_reused = !epochs.insert(epoch).second;
+    crash_manager(0);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_epoch_reused), "is_epoch_reused");
 }
 
 // A group record lists only its last 32 gaps, and the metadata its last 32 terms.
