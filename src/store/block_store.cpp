@@ -311,11 +311,21 @@ class LogStructuredStore final : public BlockStore {
         TWINBLOCK_CO_RETURN_IF_ERROR(
             co_await space_.wait_for_free_space({.entry_count = kMaxSuspectBatchSize}));
         for (size_t count = 0; count < kMaxSuspectBatchSize && !segment->unsettled.is_empty(); ++count) {
-          writer_.append_run(*segment, make_suspect_run(segment->unsettled.find(0)->run), {});
+          const BlockRun run = segment->unsettled.find(0)->run;
+          writer_.append_run(*segment, make_suspect_run(run), {});
+          if (run.has_data()) state_.map.get_reserved_blocks().insert({segment->id, run.first_block, 1});
         }
       }
     }
     co_return co_await finish_barrier(operation);
+  }
+
+  std::vector<BlockRange> list_reserved_blocks(GroupId group_id) override {
+    std::vector<BlockRange> blocks;
+    for (const BlockRange& block : state_.map.get_reserved_blocks()) {
+      if (block.segment.group_id == group_id) blocks.push_back(block);
+    }
+    return blocks;
   }
 
   std::map<SegmentId, uint64_t> list_loss_hints() override {

@@ -174,6 +174,8 @@ class BlockStore {
   virtual Task<std::vector<RunBuffer>> read_replaced_contents(BlockRange block) = 0;
   // E5: durably turns the unsettled blocks of the group into suspect ones.
   virtual Task<Status> mark_unsettled_suspect(GroupId group_id) = 0;
+  // Those of them that had data. Each keeps its capacity until its next write, or until the store is closed.
+  virtual std::vector<BlockRange> list_reserved_blocks(GroupId group_id) = 0;
 
   // The segments that may have lost blocks (R5), each with a number that every write to it changes.
   virtual std::map<SegmentId, uint64_t> list_loss_hints() = 0;

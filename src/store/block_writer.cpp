@@ -135,13 +135,15 @@ class BlockWriter::PlannedWrite {
     }
   }
 
-  // A suspect mark (E5) gives up the space of a block, which may have been in the reserve or be taken by
-  // other writes. So the copy that restores the block is a repair.
+  // A suspect block (E5) without a reservation has given up its space, which may have been in the repair
+  // reserve or be taken by other writes. So the copy that restores the block is a repair.
   bool has_capacity(std::span<const Piece> batch) const {
     uint64_t added_count = 0;
     bool is_repair = is_copy_traffic(write_class_);
     for (const Piece& piece : batch) {
-      if (!piece.run.has_data() || piece.is_overwrite) continue;
+      if (!piece.run.has_data() || piece.is_overwrite ||
+          state_.map.get_reserved_blocks().contains({segment_id_, piece.run.first_block, 1}))
+        continue;
       ++added_count;
       is_repair &= piece.replaces_suspect;
     }

@@ -37,6 +37,11 @@ std::vector<Segment*> BlockMap::list_segments(GroupId group_id, std::optional<Vo
   return segments;
 }
 
+void BlockMap::erase_reserved_blocks(const BlockRange& range) {
+  reserved_blocks_.erase(reserved_blocks_.lower_bound({range.segment, range.first_block, 0}),
+                         reserved_blocks_.lower_bound({range.segment, range.get_end_block(), 0}));
+}
+
 void BlockMap::apply_write(Segment& segment, HashedEntry extent, TimePoint time, bool is_overwrite) {
   extent.entry_kind = 0;
   if (!torn_blocks_.is_empty() || torn_blocks_.has_dropped_blocks()) [[unlikely]]
@@ -45,6 +50,8 @@ void BlockMap::apply_write(Segment& segment, HashedEntry extent, TimePoint time,
     loss_hints_.insert(segment.id);
   if (!damage_marks_.is_empty()) [[unlikely]]
     damage_marks_.erase_marks({segment.id, extent.get_first_block(), extent.to_run().block_count});
+  if (!reserved_blocks_.empty()) [[unlikely]]
+    erase_reserved_blocks({segment.id, extent.get_first_block(), extent.to_run().block_count});
   unsettled_count_ -= segment.unsettled.get_size();
   if ((extent.flags & kRunUnsettled) != 0) {
     segment.unsettled.assign({extent.to_run(), time});
@@ -103,6 +110,7 @@ void BlockMap::apply_delete(const SegmentId& id) {
   torn_blocks_.erase_segment(id);
   damage_marks_.erase_marks({id, 0, kMaxSegmentBlockCount});
   loss_hints_.erase(id);
+  erase_reserved_blocks({id, 0, kMaxSegmentBlockCount});
   auto node = segments_.extract({id.group_id, id.volume_id, id.index});
   if (node.empty()) return;
   segments_by_id_.erase(id);

@@ -86,6 +86,10 @@ class BlockMap {
   // The segments with inline leaves in the last durable checkpoint, and no write since.
   uint64_t get_inline_segment_count() const { return inline_segment_count_; }
   uint64_t get_unsettled_count() const { return unsettled_count_; }
+  // E5: the blocks whose data a rejoin has dropped. Each keeps its capacity until its next write or a
+  // restart.
+  std::set<BlockRange>& get_reserved_blocks() { return reserved_blocks_; }
+  uint64_t get_reserved_block_count() const { return reserved_blocks_.size(); }
   // In a checkpoint, with the torn blocks, damage marks and loss hints.
   uint64_t get_record_bytes() const {
     return record_bytes_ + torn_blocks_.get_size() * sizeof(CheckpointTornData) +
@@ -100,6 +104,8 @@ class BlockMap {
   // A write adds its own extent, and may split another in two.
   static constexpr uint64_t kMaxEntriesPerWrite = 2;
 
+  void erase_reserved_blocks(const BlockRange& range);
+
   std::map<std::tuple<GroupId, VolumeId, uint32_t>, Segment*> segments_;
   boost::unordered_flat_map<SegmentId, Segment*> segments_by_id_;
   std::vector<std::unique_ptr<Segment>> all_segments_;
@@ -110,6 +116,7 @@ class BlockMap {
   LostPageList lost_pages_;
   ReplacedExtents replaced_extents_;
   std::set<SegmentId> loss_hints_;
+  std::set<BlockRange> reserved_blocks_;
   ChangeCounters active_changes_;
   bool is_snapshot_inexact_ = false;
   uint64_t block_count_bound_ = 0;

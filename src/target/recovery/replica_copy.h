@@ -41,6 +41,7 @@ class ReplicaCopy {
   struct Pass;
 
   Task<> run_worker(Pass& pass);
+  Task<> copy_reserved_blocks(Pass& pass, int source_index);
   // Both add the work that remains of `range`.
   Task<Status> compare_digests(ReplicaContext& context, int source_index, WorkKey key);
   Task<Status> compare_lists(ReplicaContext& context, int source_index, BlockRange range,

@@ -66,6 +66,20 @@ TEST(StoreSpace, CopyRestoresSuspectBlocksFromTheReserve) {
             ErrorCode::kNoSpace);
 }
 
+TEST(StoreSpace, SuspectBlocksKeepTheirCapacityUntilTheyAreReplaced) {
+  StoreHarness harness(8 * kMiB);
+  const uint32_t block_count = fill_store(harness, 1);
+  harness.write({0, 64, 2, kRunUnsettled});
+  ASSERT_TRUE(harness.simulation.run_task(harness.store->mark_unsettled_suspect(kSegment.group_id)).is_ok());
+  EXPECT_EQ(harness.try_write({block_count, 16, 3}).get_code(), ErrorCode::kNoSpace);
+  EXPECT_TRUE(harness.try_write({0, 16, 4}).is_ok());
+  harness.write({16, 16, 5, kRunZero});
+  EXPECT_TRUE(harness.try_write({block_count, 16, 6}).is_ok());
+  EXPECT_EQ(harness.store->list_reserved_blocks(kSegment.group_id).size(), 32);
+  ASSERT_TRUE(harness.simulation.run_task(harness.store->delete_segments(kSegment.group_id, {})).is_ok());
+  EXPECT_TRUE(harness.store->list_reserved_blocks(kSegment.group_id).empty());
+}
+
 // Returns whether a copy can restore the blocks of a damaged map page of a full drive.
 bool can_restore_lost_page(bool has_writer_of_new_blocks) {
   StoreHarness harness(8 * kMiB);
