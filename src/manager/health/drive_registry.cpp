@@ -223,9 +223,11 @@ bool DriveRegistry::has_lost_accepted_clone() const {
   for (const auto& [uuid, target_name] : committed_target_names_) {
     const Drive* drive = state_.find_drive(uuid);
     const auto target = state_.targets.find(target_name);
-    if (drive == nullptr || target == state_.targets.end() || drive->target == &target->second ||
-        (drive->shard != nullptr && !drive->shard->is_silent))
-      continue;
+    if (drive == nullptr || target == state_.targets.end()) continue;
+    // An original without replicas is not refused, but it lacks the commits of the clone.
+    const bool has_returned = drive->target == &target->second;
+    if (has_returned && drive->has_new_rollback) return true;
+    if (has_returned || (drive->shard != nullptr && !drive->shard->is_silent)) continue;
     for (const auto& [index, shard] : target->second.shards) {
       for (const pb::DriveStatus& status : shard->rejected_drives) {
         if (status.uuid() == uuid && status.state() != "failed") return true;

@@ -25,7 +25,7 @@ class DriveRegistry {
   void resolve_moved_drives() { resolve_moved_drives(false); }
   // Takes an operator's word that no unreachable original is running. Returns the drives that it registers.
   std::vector<Drive*> confirm_moved_drives() { return resolve_moved_drives(true); }
-  // Whether a clone that this term has accepted is gone, and its original is refused because of it.
+  // Whether a clone that this term has accepted is gone, and its original is refused or seems rolled back.
   // Precondition: the metadata is not verified, so that this term has committed nothing.
   bool has_lost_accepted_clone() const;
   // Saves a bounded number of them.

@@ -193,6 +193,27 @@ TEST_F(WitnessTest, OriginalReplacesACloneThatAnUnverifiedLeaderAcceptedAndLost)
   expect_serving(*first);
 }
 
+TEST_F(WitnessTest, EmptyOriginalIsNotRolledBackByACloneThatAnUnverifiedLeaderAcceptedAndLost) {
+  start_copies(2, 2);
+  first->crash();
+  first->drives.push_back({.uuid = "empty-drive", .capacity_bytes = drive_bytes});
+  first->start();
+  ASSERT_TRUE(complete_copies());
+  first->seal();
+  simulation.run_for(1s);
+  crash_manager(0);
+  for (StubTarget& target : targets) target.lose_power();
+  second->drives.push_back(first->drives[1]);
+  second->drives.back().commit_sequence += 2;
+  second->start();
+  start_manager_process(0);
+  ASSERT_EQ(get_lasting_wait(), pb::WAIT_CAUSE_NO_TARGET_MAJORITY);
+  second->crash();
+  second->drives.pop_back();
+  for (StubTarget& target : targets) target.start();
+  EXPECT_TRUE(wait_for_health("ok", 120s)) << get_status().ShortDebugString();
+}
+
 TEST_F(WitnessTest, ReportsAboutThePreviousAddressInAWaitingGroupExcludeNoTarget) {
   start(5);
   add_node("node-1");
