@@ -240,7 +240,7 @@ A seed replays only at its commit. The suffix D stands for `--destroy-data`.
 | 10700061293D | 0fde171 | G2 | Product limit. One member of the last epoch was destroyed, the other was rolled back without a witness, and the metadata was lost. A salvage returned the old block of a replica that had missed that epoch. It also fails at b494ea7. | [fixed](restored-activation.md) |
 | 10600193612 | 0fde171 | E1 | Both members of an epoch were destroyed, and the operator erased the metadata. A second forced recovery issued that epoch number again, for a salvage from an older replica. Both had started from epoch 3, and drew nearly the same random margin. It also fails at b494ea7. | [open](equal-recovery-margins.md) |
 | 10600240955 | 0fde171 | healing | Probably as 10400175494. The metadata was restored during an automatic salvage, and all targets then lost power. The repeated salvage could not prove a block. It also fails at b494ea7. | [open](recovery-during-an-automatic-salvage.md) |
-| 10700080304D | 0fde171 | healing | A call of a front-end client did not return. Not traced. It also fails at b494ea7. | passes at eb2ea40, for an unknown reason |
-| 10700093917D | 03e0ff7 | healing | The manager waits for a majority of the targets. It also fails at b494ea7. | not traced |
-| 10700095567D | 03e0ff7 | healing | `recover-metadata` is refused because a group "has served without drives that had later writes", and the simulated operator takes out no drive. It passes at b494ea7, so the refusal may be a false one of the [stricter rule for skipped epochs](newer-replica-beside-a-restored-mirror.md). | not traced |
+| 10700080304D | 0fde171 | healing | Product bug, as 10400190020. Equal discards of an NBD client never returned. It also fails at b494ea7. | [fixed](equal-requests-never-timed-out.md); passes at 0fde171 with only that fix |
+| 10700093917D | 03e0ff7 | healing | Product bug. A leader without a majority accepted the clone of an empty drive, so the original seemed rolled back. It also fails at b494ea7. | [fixed](lost-clone-of-an-empty-drive.md); passes with it |
+| 10700095567D | 03e0ff7 | healing | Product bug. `recover-metadata` is refused because a target that a forced recovery missed has a later epoch of a group without volumes. It passes at b494ea7. | [open](missed-epoch-of-an-unused-group.md); `KnownIssueOfUnusedGroups` |
 | 10700104327D | 03e0ff7 | G7 | The same message as 10500070858D. | not traced |

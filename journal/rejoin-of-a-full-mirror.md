@@ -24,8 +24,17 @@ Whether the 92 blocks return once space is freed was not tested.
 **Wrong guess.** That a full replica had replaced intact data with a version without data. In five runs, a copy or merge stored such a version
 in the map nine times, each time over a block that was already suspect.
 
-**Not fixed.** The dropped data would have to stay on the drive until the copy is complete. That needs a new stored state, and space that the
-drive lacks. Without the drop, a fenced write could return.
+**Fix.** The store reserves the capacity of each dropped block, in memory, until the next write of that block. A copy that runs out of space first
+copies those blocks singly, by its usual rules, which also releases the ones that the source lacks. The window is then that of any rejoin.
+The tester's run on real processes was not repeated.
 
-**Test.** The expected failure `KnownIssueOfFullRejoins.AcknowledgedWriteKeepsTwoCopiesAcrossARestart`. Its control without the restart is
-`FullDriveRejoinTest.RetainedBlockRepairsItsSourceOnceThereIsSpace`.
+**Cost.** About 64 bytes of memory for each dropped block. A rejoin frees no capacity for other writes until its copy reaches those blocks.
+
+**Tests.** `FullDriveRejoinTest`, whose second test also fails with only the reservation, and `StoreSpace.SuspectBlocksKeepTheirCapacityUntilTheyAreReplaced`.
+
+**Not fixed.** `KnownIssueOfFullRejoins` has an expected failure for each case:
+
+- A full file system under a sparse drive refuses overwrites too, so reserved capacity does not help. The dropped data would have to stay on the drive,
+  which needs a new stored state.
+- The only copy of a write that a `syncing` replica has refused becomes corrupt, and the copy passes on that version without data (R8). Keeping the previous
+  content was rejected without a trial: a `syncing` replica cannot prove it current.
