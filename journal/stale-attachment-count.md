@@ -16,3 +16,5 @@ counted its predecessor as a peer. Six seconds later that still counted as a rea
 
 **Test.** `KnownIssueOfSharedExports.ResendSucceedsIfThePeerDetachedBeforeTheWrite`, which is expected to fail.
 `SharedExportTest.ResendSucceedsIfThePeerDetachedBeforeTheAttach` is the same without the trigger.
+For an exclusive export, they are `KnownIssueOfResumedExports.ResendSucceedsIfTheManagerRestartedDuringTheResume` and `SharedExportTest.ResendSucceedsAfterAResume`.
+A restart alone did not show it, because a node ignores a state whose version it has. Both tests therefore change a limit during the fence. How the state reached the node in the seed was not traced.

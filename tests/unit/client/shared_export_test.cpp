@@ -1,4 +1,4 @@
-// F5 for a shared export, with the attachment counts that the production manager sends.
+// F5 for an export, with the attachment counts that the production manager sends.
 #include <gtest/gtest-spi.h>
 
 #include "frontend/export_request.h"
@@ -18,6 +18,35 @@ class SharedExportTest : public ClientTest {
   void detach_peer(Client& peer) {
     ASSERT_EQ(wait_for(start_io(peer.volume->detach())), ErrorCode::kOk);
     simulation_.run_for(60s);
+  }
+
+  // Paused targets delay the fence of the previous attachment until after the restart.
+  Client& resume_exclusive_attachment(bool restarts_manager) {
+    for (const char* name : {"target-4", "target-5"}) add_target(name);  // A new leader needs a majority.
+    simulation_.run_for(2s);
+    Client& client = attach(pb::ATTACHMENT_MODE_EXCLUSIVE);
+    const std::array replica_targets{&get_replica_target(0), &get_replica_target(1)};
+    for (Target* target : replica_targets) target->process.pause();
+    auto attachment =
+        simulation_.run_task(client.node->attach({.volume_name = "data",
+                                                  .resumed_attachment_id = client.volume->get_id(),
+                                                  .returns_before_fence = true}));
+    EXPECT_TRUE(attachment.is_ok());
+    client.volume = std::move(*attachment);
+    if (restarts_manager) restart_manager();
+    simulation_.run_for(5s);
+    // The node takes an attachment count only with a new version of the volume state.
+    pb::AdminRequest request;
+    request.mutable_update_volume()->set_name("data");
+    request.mutable_update_volume()->set_iops_limit(1'000'000);
+    EXPECT_FALSE(
+        simulation_.run_task(admin_connection_->call_admin(request, administrator_.get_time() + 2s)).is_ok());
+    EXPECT_EQ(client.volume->get_volume_state().volume().iops_limit(), 1'000'000);
+    EXPECT_TRUE(client.volume->is_awaiting_fence());
+    for (Target* target : replica_targets) target->process.resume();
+    simulation_.run_for(60s);
+    EXPECT_FALSE(client.volume->is_awaiting_fence());
+    return client;
   }
 
   // Nobody reads the block, so the resend can be applied.
@@ -43,6 +72,18 @@ class SharedExportTest : public ClientTest {
 TEST_F(SharedExportTest, ResendSucceedsIfThePeerDetachedBeforeTheAttach) {
   detach_peer(attach(pb::ATTACHMENT_MODE_SHARED));
   EXPECT_EQ(resend_overwritten_write(attach(pb::ATTACHMENT_MODE_SHARED)), ErrorCode::kOk);
+}
+
+TEST_F(SharedExportTest, ResendSucceedsAfterAResume) {
+  EXPECT_EQ(resend_overwritten_write(resume_exclusive_attachment(/*restarts_manager=*/false)),
+            ErrorCode::kOk);
+}
+
+using KnownIssueOfResumedExports = SharedExportTest;
+
+TEST_F(KnownIssueOfResumedExports, ResendSucceedsIfTheManagerRestartedDuringTheResume) {
+  const ErrorCode result = resend_overwritten_write(resume_exclusive_attachment(/*restarts_manager=*/true));
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(result, ErrorCode::kIoError), "result");
 }
 
 using KnownIssueOfSharedExports = SharedExportTest;
