@@ -12,5 +12,6 @@ each direction, whose connecting process has nothing else. That [is worse](nbd-s
 A program between two pipes looks like a relay too, as behind `ssh`.
 
 The same tester showed that such a relay was never recognized if its output is a pipe. Counting that pipe would give the error to every `program | tee`, with no fault.
+The daemon now [finds the relay's other process](relay-with-an-output-pipe.md) instead.
 
-**Test.** `tests/cluster/test_libnbd_clients.py` has both errors as expected failures. `tests/cluster/test_forking_relay.py` has the relay, with a pipe as an expected failure.
+**Test.** `tests/cluster/test_libnbd_clients.py` has both errors as expected failures. `tests/cluster/test_forking_relay.py` has the relay.

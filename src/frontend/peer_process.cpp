@@ -113,7 +113,11 @@ PeerKind PeerProcess::identify_program() {
   } else {
     program_ = image_.uses_libnbd ? Program::kLibnbd : Program::kOther;
   }
-  return inspect_channels().value_or(PeerKind::kUnknown);
+  const PeerKind kind = inspect_channels().value_or(PeerKind::kUnknown);
+  // A relay can have one process for each direction. libnbd cannot be split in that way.
+  const bool is_relay = kind == PeerKind::kDirectClient && program_ == Program::kOther &&
+                        shares_socket_with_relay(process_id_, tcp_inode_);
+  return is_relay ? PeerKind::kNbdClient : kind;
 }
 
 std::optional<PeerKind> PeerProcess::inspect_channels() {

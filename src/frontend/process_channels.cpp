@@ -8,6 +8,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <chrono>
 #include <filesystem>
 #include <fstream>
 #include <iterator>
@@ -20,7 +21,11 @@
 namespace twinblock {
 namespace {
 
+// Well below the timeout of PeerQuery, after which a direct client would count as a possible proxy.
+constexpr std::chrono::milliseconds kRelaySearchTimeout{500};
+
 struct OpenFile {
+  int process_id = 0;
   int descriptor = 0;
   mode_t type = 0;
   uint64_t inode = 0;
@@ -50,7 +55,8 @@ std::vector<OpenFile> list_open_files(int process_id) {
     struct statx status{};
     if (statx(AT_FDCWD, fmt::format("/proc/{}/fd/{}", process_id, descriptor).c_str(), AT_STATX_DONT_SYNC,
               STATX_TYPE | STATX_INO, &status) == 0)
-      files.push_back({descriptor, status.stx_mode & mode_t{S_IFMT}, status.stx_ino, status.stx_rdev_major});
+      files.push_back(
+          {process_id, descriptor, status.stx_mode & mode_t{S_IFMT}, status.stx_ino, status.stx_rdev_major});
   }
   return files;
 }
@@ -75,8 +81,7 @@ void read_socket_table(int process_id, std::string_view name, std::set<uint64_t>
 
 class ChannelFinder {
  public:
-  ChannelFinder(int process_id, const std::vector<OpenFile>& files, uint64_t tcp_inode)
-      : process_id_(process_id), files_(files) {
+  ChannelFinder(int process_id, const std::vector<OpenFile>& files, uint64_t tcp_inode) : files_(files) {
     std::set<uint64_t> inodes;
     for (const OpenFile& file : files_) {
       if (file.type == S_IFSOCK) inodes.insert(file.inode);
@@ -128,12 +133,11 @@ class ChannelFinder {
     return std::ranges::any_of(files_, [&](const OpenFile& file) {
       struct stat link{};
       return file.type == S_IFIFO && file.inode == pipe.inode &&
-             lstat(fmt::format("/proc/{}/fd/{}", process_id_, file.descriptor).c_str(), &link) == 0 &&
+             lstat(fmt::format("/proc/{}/fd/{}", file.process_id, file.descriptor).c_str(), &link) == 0 &&
              (link.st_mode & S_IRUSR) == 0;
     });
   }
 
-  int process_id_;
   const std::vector<OpenFile>& files_;
   std::vector<OpenFile> own_files_ = list_open_files(getpid());
   SocketRows unix_rows_;
@@ -172,6 +176,31 @@ std::optional<std::vector<ProcessChannel>> list_channels(int process_id, uint64_
   // An exit in between would have hidden some.
   if (count_descriptors(process_id) == 0) return std::nullopt;
   return channels;
+}
+
+bool shares_socket_with_relay(int process_id, uint64_t tcp_inode) {
+  const std::vector<OpenFile> peer_files = list_open_files(process_id);
+  const auto is_shared_socket = [&](const OpenFile& file) {
+    return file.type == S_IFSOCK && contains_socket(peer_files, file.inode);
+  };
+  std::vector<OpenFile> files = peer_files;
+  const auto deadline = std::chrono::steady_clock::now() + kRelaySearchTimeout;
+  const pid_t session_id = getsid(process_id);
+  std::vector<int> other_ids = list_numbered_entries("/proc");
+  // The processes of a relay start together, so their ids are close.
+  std::ranges::sort(other_ids, {}, [&](int other_id) { return std::abs(other_id - process_id); });
+  for (const int other_id : other_ids) {
+    if (other_id == process_id || getsid(other_id) != session_id) continue;
+    const std::vector<OpenFile> other_files = list_open_files(other_id);
+    if (std::ranges::any_of(other_files, is_shared_socket))
+      files.insert(files.end(), other_files.begin(), other_files.end());
+    if (std::chrono::steady_clock::now() >= deadline) break;
+  }
+  if (files.size() == peer_files.size()) return false;
+  // They count as one process, so a pipe or socket pair between them is no channel.
+  const ChannelFinder finder(process_id, files, tcp_inode);
+  return std::ranges::any_of(files,
+                             [&](const OpenFile& file) { return finder.find_channel(file).has_value(); });
 }
 
 int find_socket_owner(uint64_t inode) {

@@ -4,6 +4,9 @@ import os
 import socket
 import subprocess
 import sys
+from pathlib import Path
+
+import pytest
 
 from harness.known_issue import expect_defect, known_issue
 from pipelined_nbd_support import NEW_BLOCK, OLD_BLOCK, PipelinedNbdClient
@@ -15,6 +18,7 @@ import os, socket, sys
 server = socket.socket(socket.AF_UNIX)
 if os.fork() == 0:
     os.close(1)
+    if sys.argv[2] == "True": os.setsid()
     try:
         while data := os.read(0, 65536): server.sendall(data)
     finally:
@@ -25,8 +29,25 @@ else:
     while data := server.recv(65536): os.write(1, data)
 """
 
+# Each child inherits the connection, and reads a pipe from the client until that exits without NBD_CMD_DISC.
+FORKING_CLIENT = """
+import os, sys
+from pipelined_nbd_support import OLD_BLOCK, PipelinedNbdClient
+def fork_and_connect(connection, path):
+    for _ in range(int(sys.argv[2])):
+        read_end, write_end = os.pipe()
+        if os.fork() == 0:
+            os.close(write_end)
+            os.read(read_end, 1)
+            os._exit(0)
+        os.close(read_end)
+    connection.connect(path)
+client = PipelinedNbdClient(sys.argv[1], connect=fork_and_connect)
+os._exit(client.write_bytes(OLD_BLOCK))
+"""
 
-def resend_after_lost_reply(cluster, has_output_pipe):
+
+def resend_after_lost_reply(cluster, has_output_pipe, calls_setsid=False):
     """Returns the content of the block afterwards."""
     cluster.create_volume("volume")
     server, other_server = (cluster.serve("volume", mode="shared", node=name) for name in ("a", "b"))
@@ -36,7 +57,7 @@ def resend_after_lost_reply(cluster, has_output_pipe):
         client_end, relay_end = socket.socketpair()
         with client_end, relay_end:
             output = subprocess.PIPE if has_output_pipe else relay_end
-            command = [sys.executable, "-c", RELAY, path]
+            command = [sys.executable, "-c", RELAY, path, str(calls_setsid)]
             relay = subprocess.Popen(command, stdin=relay_end, stdout=output, stderr=subprocess.DEVNULL)
             processes.append(relay)
             if has_output_pipe:
@@ -64,8 +85,21 @@ def test_resend_through_a_relay_with_an_output_socket_replaces_no_write(cluster)
     assert resend_after_lost_reply(cluster, has_output_pipe=False) == NEW_BLOCK
 
 
-@known_issue("a process whose only other descriptor is an output pipe counts as a direct client")
 def test_resend_through_a_relay_with_an_output_pipe_replaces_no_write(cluster):
-    data = resend_after_lost_reply(cluster, has_output_pipe=True)
+    assert resend_after_lost_reply(cluster, has_output_pipe=True) == NEW_BLOCK
+
+
+@known_issue("the daemon searches only the connecting process's session for the other process of a relay")
+def test_resend_through_a_relay_in_two_sessions_replaces_no_write(cluster):
+    data = resend_after_lost_reply(cluster, has_output_pipe=True, calls_setsid=True)
     with expect_defect():
         assert data == NEW_BLOCK
+
+
+@pytest.mark.parametrize("child_count", [0, 1])
+def test_write_of_an_exited_client_with_an_output_pipe_can_be_repeated(cluster, child_count):
+    server = cluster.serve(cluster.create_volume("volume"), mode="shared")
+    command = [sys.executable, "-B", "-c", FORKING_CLIENT, server.socket_path, str(child_count)]
+    result = subprocess.run(command, cwd=Path(__file__).parent, stdin=subprocess.DEVNULL, capture_output=True)
+    assert result.returncode == 0, result.stderr
+    assert read_and_overwrite(server).write_bytes(OLD_BLOCK) == 0
