@@ -244,3 +244,10 @@ A seed replays only at its commit. The suffix D stands for `--destroy-data`.
 | 10700093917D | 03e0ff7 | healing | Product bug. A leader without a majority accepted the clone of an empty drive, so the original seemed rolled back. It also fails at b494ea7. | [fixed](lost-clone-of-an-empty-drive.md); passes with it |
 | 10700095567D | 03e0ff7 | healing | Product bug. `recover-metadata` is refused because a target that a forced recovery missed has a later epoch of a group without volumes. It passes at b494ea7. | [open](missed-epoch-of-an-unused-group.md); `KnownIssueOfUnusedGroups` |
 | 10700104327D | 03e0ff7 | G7 | The same message as 10500070858D. | not traced |
+| 20000030337 | e9f080d | G4 | The only complete copy was destroyed as another replica installed a further epoch, and the metadata was restored. After a forced recovery, the salvage marked the blocks lost. | probably [this one](unused-epoch-lost-a-group.md) |
+| 21500126086D | 42fa74f | G4 | Lost marks. It passes at e9f080d, so it is probably the cost of distrusting a recovered record whose next install is gone (b20894f). | open, not traced |
+| 21000161983 | 42fa74f | G4 | Lost marks. It also fails at e9f080d. | not traced |
+| 21500109200D | 42fa74f | R8 | A rejoin replaced an intact block with a damaged one. It also fails at e9f080d. | not traced |
+| 21500041797D, 21500108303D, 21500146223D, 21500149017D | 42fa74f | continuity | The first transmission of a write or discard got an IO error. They also fail at e9f080d. | not traced |
+| 21000028380, 21000221769 | 42fa74f | healing | The same refusal of `recover-metadata` as in 10700095567D. | not traced |
+| 21000350412 | 42fa74f | G7 | The same message as 10500070858D. It also fails at e9f080d. | not traced |
