@@ -8,12 +8,14 @@
 namespace twinblock::manager {
 
 bool detect_diverged_shard(ClusterState& state, SessionId id, const std::string& target_name,
-                           const pb::RegisterShard& registration) {
+                           const pb::RegisterShard& registration, bool proves_stale_metadata) {
   state.diverged_shards.erase(id);
   DivergedShard shard{.target_name = target_name,
                       .index = registration.shard_index(),
                       .incarnation = registration.incarnation()};
   std::vector<Group*> outdated_groups;
+  // A shard that proves the metadata stale may hold the only copy of a group, so a recovery must use it.
+  const bool checks_margins = state.cluster->recovery_base_id() != 0 && !proves_stale_metadata;
   for (const pb::DriveInventory& drive : registration.drives()) {
     // The group ids of another history are unrelated.
     if (is_other_history(drive.replica_term_id(), state.cluster->history_id())) continue;
@@ -27,9 +29,9 @@ bool detect_diverged_shard(ClusterState& state, SessionId id, const std::string&
       if (has_unknown_branch || (!is_given_up && record.epoch() > group->get_active().epoch()))
         outdated_groups.push_back(group);
       // M2. The drive may have been added after the backup from which this metadata descends.
-      const bool may_be_newer = !is_listed && (may_have_used_dropped_gap(group->get_active(), record) ||
-                                               (state.cluster->recovery_base_id() != 0 &&
-                                                may_have_used_unlisted_margin(group->get_active(), record)));
+      const bool may_be_newer =
+          !is_listed && (may_have_used_dropped_gap(group->get_active(), record) ||
+                         (checks_margins && may_have_used_unlisted_margin(group->get_active(), record)));
       if (!has_unknown_branch && !is_given_up && !may_be_newer) continue;
       shard.drive_paths.insert(drive.report().path());
       shard.group_ids.insert(replica.group_id());

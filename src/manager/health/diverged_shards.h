@@ -8,7 +8,7 @@ namespace twinblock::manager {
 
 // Returns whether the shard has a diverged group, and lists it in state.diverged_shards if so.
 bool detect_diverged_shard(ClusterState& state, SessionId id, const std::string& target_name,
-                           const pb::RegisterShard& registration);
+                           const pb::RegisterShard& registration, bool proves_stale_metadata);
 
 // Fails if a diverged shard may have later writes of the volume.
 Status check_no_unknown_branch(const Volume& volume);

@@ -183,9 +183,10 @@ std::string TargetRegistry::find_staleness(const std::string& target_name,
 Status TargetRegistry::register_shard(SessionId id, const std::string& target_name,
                                       const pb::RegisterShard& registration) {
   TWINBLOCK_RETURN_IF_ERROR(validate_registration(target_name, registration));
-  const bool has_diverged_group = detect_diverged_shard(state_, id, target_name, registration);
-  const std::string evidence = has_diverged_group ? find_unknown_volume(state_, registration)
-                                                  : find_staleness(target_name, registration);
+  const std::string staleness = find_staleness(target_name, registration);
+  const bool has_diverged_group =
+      detect_diverged_shard(state_, id, target_name, registration, !staleness.empty());
+  const std::string evidence = has_diverged_group ? find_unknown_volume(state_, registration) : staleness;
   if (has_diverged_group && evidence.empty()) {
     // The diverged drive has opened late.
     if (const auto previous = state_.shards.find(id); previous != state_.shards.end())

@@ -307,6 +307,16 @@ TEST_F(RecoveredSiteTest, NewerReplicaIsKeptAfterARecoveryByAnEarlierRelease) {
   simulation.run_for(30s);
   EXPECT_EQ(newer_target->count_replicas(), 1);
   EXPECT_THAT(get_status().DebugString(), HasSubstr("PROBLEM_CAUSE_DRIVE_DIVERGED"));
+
+  // With a group that the metadata lacks, the same drive ends the leadership instead.
+  newer_target->crash();
+  const uint32_t unknown_group_id = get_group().group_id() + 1;
+  pb::ReplicaReport& replica = newer_target->drives[0].replicas[unknown_group_id];
+  replica.set_group_id(unknown_group_id);
+  replica.set_installed_epoch(1);
+  newer_target->start();
+  simulation.run_for(30s);
+  EXPECT_FALSE(managers[0].manager->is_leader());
 }
 
 TEST(UnlistedMarginTest, OnlyEpochsThatAnEarlierReleaseMayHaveSkippedCount) {
