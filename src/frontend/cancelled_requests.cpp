@@ -18,17 +18,17 @@ CancelledRequests::Attempt::Attempt(CancelledRequests& owner, WriteRecord::Proto
   if (!is_tracked_ || owner_.histories_.empty()) return;
   if (start_time_ > owner_.last_cancellation_time_ + kMaxResendDelay) owner_.histories_.clear();
   // The longest history, or a resend would cycle through those of abandoned requests.
-  const auto [first, last] = owner_.histories_.equal_range(key_);
-  const auto longest = std::ranges::max_element(
-      first, last, {}, [](const auto& entry) { return entry.second.total_duration; });
-  if (longest != last) history_ = owner_.histories_.extract(longest).mapped();
+  const auto longest = owner_.histories_.lower_bound({key_, Duration::min()});
+  if (longest != owner_.histories_.end() && longest->first.first == key_)
+    history_ = owner_.histories_.extract(longest).mapped();
 }
 
 CancelledRequests::Attempt::~Attempt() {
   if (!is_tracked_ || owner_.is_rate_limited_ || owner_.histories_.size() >= kMaxHistoryCount) return;
   owner_.last_cancellation_time_ = owner_.get_running_time();
   const Duration duration = owner_.last_cancellation_time_ - start_time_;
-  owner_.histories_.emplace(key_, History{history_.total_duration + duration, duration});
+  const History history{history_.total_duration + duration, duration};
+  owner_.histories_.emplace(std::pair(key_, -history.total_duration), history);
 }
 
 // The last attempt gets half of the client's timeout, in which it can still succeed.

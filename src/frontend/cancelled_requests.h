@@ -52,7 +52,8 @@ class CancelledRequests {
   const Attachment& attachment_;
   bool is_rate_limited_ = false;
   TimePoint last_cancellation_time_;
-  std::multimap<Key, History> histories_;  // Equal requests can be cancelled together.
+  // Equal requests can be cancelled together. The Duration is -total_duration, so the longest comes first.
+  std::multimap<std::pair<Key, Duration>, History> histories_;
 };
 
 }  // namespace twinblock

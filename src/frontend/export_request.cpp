@@ -150,7 +150,10 @@ Task<Status> ExportRequest::limit_duration(Task<Status> task, Duration elapsed) 
   WaitQueue completion(environment);
   TaskScope scope(environment);
   scope.spawn(store_first_error(std::move(task), status, &completion));
-  for (TimePoint tick_time = environment.get_time(); !scope.is_empty();) {
+  // The first tick ends no later than the timeout, because a client can close its connection within one.
+  const Duration skipped_time =
+      std::max<Duration>(elapsed + kTimeoutTick - OperationGate::kRequestTimeout, 0s);
+  for (TimePoint tick_time = environment.get_time() - skipped_time; !scope.is_empty();) {
     if (elapsed >= OperationGate::kRequestTimeout) co_return ErrorCode::kTimeout;
     const uint64_t compared_block_count = export_.compared_block_count_;
     // The delays of a busy process must not add up.

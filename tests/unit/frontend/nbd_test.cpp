@@ -1,3 +1,6 @@
+#include <ctime>
+#include <deque>
+
 #include "frontend/nbd/nbd_connection.h"
 #include "initiator/nbd_initiator.h"
 #include "unit/frontend/frontend_fixture.h"
@@ -130,6 +133,33 @@ TEST_F(NbdTest, AbandonedEqualRequestsDoNotDelayTheErrorOfAResentOne) {
     simulation.run_for(1ms);
   }
   EXPECT_EQ(result, nbd::kIoError);
+}
+
+TEST_F(NbdTest, ClientWithATimeoutBelowOneTickGetsItsError) {
+  volume->latency = 1h;
+  std::optional<uint32_t> result;
+  for (int attempt_count = 0; !result && attempt_count < 120; ++attempt_count) {
+    const auto client = connect();
+    TaskScope request(process);
+    request.spawn(store_value(client->read(0, block), result));
+    simulation.run_for(100ms);
+  }
+  EXPECT_EQ(result, nbd::kIoError);
+}
+
+TEST_F(NbdTest, ResendsOfEqualRequestsCostAboutAsMuchAsThoseOfDistinctOnes) {
+  const auto measure_cpu_time = [&](uint64_t stride_bytes) {
+    CancelledRequests requests(process, *volume);
+    const std::clock_t start_time = std::clock();
+    for (int transmission_count = 0; transmission_count < 2; ++transmission_count) {
+      std::deque<CancelledRequests::Attempt> attempts;
+      for (uint64_t index = 0; index < 60'000; ++index)
+        attempts.emplace_back(requests, WriteRecord::Protocol::kNbd,
+                              ByteRange{index * stride_bytes, kBlockSize}, 0);
+    }
+    return std::clock() - start_time;
+  };
+  EXPECT_LT(measure_cpu_time(0), 20 * measure_cpu_time(kBlockSize) + CLOCKS_PER_SEC);
 }
 
 TEST_F(NbdTest, WrongMagicClosesOnlyThatConnection) {
