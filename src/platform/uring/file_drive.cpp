@@ -159,12 +159,19 @@ bool has_data_in_range(int file, uint64_t offset_bytes, uint64_t size_bytes) {
   return data_offset >= 0 && static_cast<uint64_t>(data_offset) < offset_bytes + size_bytes;
 }
 
+// The last owner is the drive or a cancelled request. io_uring can drop its own reference to the file after
+// the completion, so close() alone would leave the lock held for a moment.
+void unlock_and_close_file(const FileDescriptor* file) {
+  flock(file->get(), LOCK_UN);
+  delete file;
+}
+
 class FileDrive final : public Drive {
  public:
   FileDrive(LoopContext& context, std::string path, FileDescriptor file, DriveProperties properties)
       : context_(context),
         path_(std::move(path)),
-        file_(std::make_shared<FileDescriptor>(std::move(file))),
+        file_(new FileDescriptor(std::move(file)), unlock_and_close_file),
         properties_(properties) {
     if (!properties_.is_buffered) return;
     const std::string link = fmt::format("/proc/self/fd/{}", file_->get());

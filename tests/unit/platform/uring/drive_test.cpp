@@ -26,6 +26,14 @@ class DriveTest : public LoopFixture, public testing::WithParamInterface<Medium>
     drive = take_value(loop->open_drive(path, {.is_buffered = GetParam().is_buffered}));
   }
   ErrorCode run(Task<Status> task) { return run_task(*loop, std::move(task)).get_code(); }
+  // A buffered drive has several, of which the lowest holds the lock.
+  int find_drive_descriptor() const {
+    for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+      if (std::error_code error; std::filesystem::equivalent(entry, path, error))
+        return std::stoi(entry.path().filename());
+    }
+    return -1;
+  }
 
   TemporaryDirectory directory{GetParam().parent_directory};
   std::string path = directory.get_path("drive");
@@ -94,6 +102,14 @@ TEST_P(DriveTest, RefusesASecondOpen) {
   EXPECT_TRUE(loop->open_drive(path, {}).is_ok());
 }
 
+// The duplicate stands for the reference that io_uring can still hold after a completion.
+TEST_P(DriveTest, ClosedDriveIsUnlockedWhileTheKernelRefersToItsFile) {
+  const FileDescriptor duplicate(fcntl(find_drive_descriptor(), F_DUPFD_CLOEXEC, 0));
+  ASSERT_TRUE(duplicate.is_valid());
+  drive.reset();
+  EXPECT_TRUE(loop->open_drive(path, {}).is_ok());
+}
+
 Task<> read_repeatedly(Drive& drive, MutableByteSpan buffer) {
   while ((co_await drive.read(0, buffer)).is_ok()) {
   }
@@ -122,11 +138,7 @@ INSTANTIATE_TEST_SUITE_P(Media, DriveTest,
 class HungDriveTest : public DriveTest {
  public:
   void cancel_hung_read() {
-    int drive_descriptor = -1;
-    for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
-      if (std::error_code error; std::filesystem::equivalent(entry, path, error))
-        drive_descriptor = std::stoi(entry.path().filename());
-    }
+    const int drive_descriptor = find_drive_descriptor();
     const FileDescriptor file(fcntl(drive_descriptor, F_DUPFD_CLOEXEC, 0));
     std::array<int, 2> pipe_descriptors{};
     ASSERT_EQ(pipe2(pipe_descriptors.data(), O_CLOEXEC), 0);
