@@ -244,10 +244,11 @@ A seed replays only at its commit. The suffix D stands for `--destroy-data`.
 | 10700093917D | 03e0ff7 | healing | Product bug. A leader without a majority accepted the clone of an empty drive, so the original seemed rolled back. It also fails at b494ea7. | [fixed](lost-clone-of-an-empty-drive.md); passes with it |
 | 10700095567D | 03e0ff7 | healing | Product bug. `recover-metadata` is refused because a target that a forced recovery missed has a later epoch of a group without volumes. It passes at b494ea7. | [open](missed-epoch-of-an-unused-group.md); `KnownIssueOfUnusedGroups` |
 | 10700104327D | 03e0ff7 | G7 | The same message as 10500070858D. | not traced |
-| 20000030337 | e9f080d | G4 | The only complete copy was destroyed as another replica installed a further epoch, and the metadata was restored. After a forced recovery, the salvage marked the blocks lost. | probably [this one](unused-epoch-lost-a-group.md) |
-| 21500126086D | 42fa74f | G4 | Lost marks. It passes at e9f080d, so it is probably the cost of distrusting a recovered record whose next install is gone (b20894f). | open, not traced |
-| 21000161983 | 42fa74f | G4 | Lost marks. It also fails at e9f080d. | not traced |
-| 21500109200D | 42fa74f | R8 | A rejoin replaced an intact block with a damaged one. It also fails at e9f080d. | not traced |
-| 21500041797D, 21500108303D, 21500146223D, 21500149017D | 42fa74f | continuity | The first transmission of a write or discard got an IO error. They also fail at e9f080d. | not traced |
-| 21000028380, 21000221769 | 42fa74f | healing | The same refusal of `recover-metadata` as in 10700095567D. | not traced |
-| 21000350412 | 42fa74f | G7 | The same message as 10500070858D. It also fails at e9f080d. | not traced |
+| 20000030337 | e9f080d | G4 | Product bug. The nodes learned the epoch that ended a rebuild, and no replica stored its activation. The source was destroyed, and the metadata was restored. The install on the finished copy did not end the dispute, because the recovered record listed that replica as `syncing`. | [open](unused-epoch-lost-a-group.md); `KnownIssueOfDisputedPromotion` |
+| 21500126086D | 42fa74f | G4 | The cost of b20894f. A rolled-back drive showed the recovery an install without its activation, and was then replaced. Another drive was unreadable. The salvage did not trust the current `syncing` replica. It passes without that rule. | [open](restored-activation.md); `KnownIssueOfUnactivatedInstall` |
+| 21000161983 | 42fa74f | G4 | Product bug. The only member of an epoch was destroyed, and the metadata was restored. The former replica had received that record, but had restarted since. The nodes knew the epoch, so the salvage lost every block, although that epoch had acknowledged no write. It also fails at e9f080d. | [open](former-replica-forgot-the-last-record.md); `KnownIssueOfFormerRecord` |
+| 21500109200D | 42fa74f | R8 | Mistake of the simulator, as 10700013788D. An unacknowledged write was repaired and settled, and both its copies were then corrupted. The source crashed and lost the settled flag, which the `syncing` replica kept. It also fails at e9f080d. | oracle unchanged; still fails |
+| 21500041797D | 42fa74f | continuity | Product bug, as 10400215388. The node still counted the attachment that a metadata recovery assumes. A new discard contained an unconfirmed one of a lost connection, and was refused. It also fails at e9f080d. | [open](stale-attachment-count.md); `KnownIssueOfSharedExports` |
+| 21500108303D, 21500146223D, 21500149017D | 42fa74f | continuity | Product limit. An NBD request got the wait of a large one that a planned restart had held, and timed out 5.0, 8.5 and 9.2 s after it was sent. They pass without that rule, and also fail at e9f080d. | [open](requests-held-by-a-restart.md); `KnownIssueOfHeldInput` |
+| 21000028380, 21000221769 | 42fa74f | healing | Product bug, as 10700095567D, with no damaged drive. The group of a deleted volume moved to one target, which a forced recovery then missed. | [open](missed-epoch-of-an-unused-group.md); `KnownIssueOfUnusedGroups` |
+| 21000350412 | 42fa74f | G7 | Mistake of the simulator, as 10500070858D. The reservation key 0xb10c451c44dd916d preceded the key 0. It also fails at e9f080d. | monitor unchanged; still fails |

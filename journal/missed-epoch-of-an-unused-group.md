@@ -1,6 +1,6 @@
 # A missed epoch of a group without volumes blocks a metadata recovery
 
-**Found by** the simulator, seed 10700095567 with `--destroy-data`.
+**Found by** the simulator, seed 10700095567 with `--destroy-data`. Seeds 21000028380 and 21000221769 show it with no damaged drive.
 
 **Symptom.** A target returned after a forced recovery. `recover-metadata` was refused because a group "has served without drives that had later writes".
 That group's only volume had been deleted.

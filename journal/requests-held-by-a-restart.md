@@ -14,8 +14,9 @@ A tester, also a model, showed that large writes behind a full socket still took
 
 **Test.** `tests/cluster/test_held_requests.py`, and `tests/guest/test_device_stalls.py` for ublk. The simulator's G5 now counts the last 4.75 s of each drain.
 
-**Cost.** One probe of each group every 250 ms of a longer drain. Three optional fields of the state that passes to the next process. A new request in that second can fail early
-if its group was unavailable.
+**Cost.** One probe of each group every 250 ms of a longer drain. Three optional fields of the state that passes to the next process. A new request in that second can fail early:
+it keeps only 5 s, or less if its group was unavailable. The simulator showed this in seeds 21500108303, 21500146223 and 21500149017 (`--destroy-data`). They pass without the rule,
+but large writes then take two timeouts again. `KnownIssueOfHeldInput` is expected to fail.
 
 **Not fixed.** A request can take 5 s more than the drain if its own group fails only at the end of a long one. Any other request that waits in its client
 has no known arrival time. The next process's wait for a manager does not count either. The simulator omits those times.

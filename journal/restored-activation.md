@@ -12,4 +12,5 @@
 - **Rejected:** The same rule without a reported install. It would lose the blocks of an intact `syncing` replica whenever the complete one and a former
   one are gone. A restore to before the install therefore stays [undetectable](indistinguishable-restores.md).
 - **Cost:** If the absent drive had only rebooted, that salvage marks current blocks as lost. A new leader has no proof for a drive that has not registered with it.
-- **Tests:** `RestoredActivationTest`.
+  Seed 21500126086 (`--destroy-data`) shows this cost with a rolled-back drive that the operator replaced.
+- **Tests:** `RestoredActivationTest`. `KnownIssueOfUnactivatedInstall` shows the cost, and is expected to fail.

@@ -9,6 +9,8 @@ marks each write in that time as read and overwritten (F5). The query for the fi
 In the seed, the other attachment was the one that the manager assumes until the fence after a metadata recovery is complete.
 A peer that was attached when the node last got the state has the same effect, for any time after its detach.
 
+In seed 21500041797 (`--destroy-data`), the count was still stale 25 s after the recovery, and a new discard was refused as a resend.
+
 Seed 10600123303 shows it on an exclusive export. The managers restarted during the fence of a resumed attachment, and the new leader
 counted its predecessor as a peer. Six seconds later that still counted as a read of a write that another one had overlapped.
 

@@ -10,4 +10,8 @@
 - **Tests:** `UnactivatedEpochTest`. The three seeds pass without a salvage. The model has no node that knows an epoch, so it does not cover this rule.
 - **Cost:** A false confirmation of a drive that was restored to just after that install now also returns old data while its mirror is absent.
 - **Open:** A drive stores only its last install. After a later proposal it no longer shows that it belonged to the disputed epoch, so the salvage still loses
-  the group (seeds 10300030838, 10500031570 and 10500075158). `KnownIssueOfUnactivatedEpoch` is expected to fail. A fix needs a stored list of installs, and was not tried.
+  the group (seeds 10300030838, 10500031570 and 10500075158). `KnownIssueOfUnactivatedEpoch` is expected to fail.
+- **Failed attempt:** A new stored field of `ReplicaReport` held the first of a replica's consecutive installs, and such installs ended the dispute. The seeds passed, but a
+  stricter unit test showed that the group still did not serve. The change was not kept.
+- **Open for a promotion:** In seed 20000030337 the unused epoch ended a rebuild, and the source was destroyed. The recovered record lists the finished copy as `syncing`,
+  so its install does not end the dispute. `KnownIssueOfDisputedPromotion` is expected to fail. That test and the seed pass if the install of any member counts.
