@@ -244,7 +244,7 @@ A seed replays only at its commit. The suffix D stands for `--destroy-data`.
 | 10700093917D | 03e0ff7 | healing | Product bug. A leader without a majority accepted the clone of an empty drive, so the original seemed rolled back. It also fails at b494ea7. | [fixed](lost-clone-of-an-empty-drive.md); passes with it |
 | 10700095567D | 03e0ff7 | healing | Product bug. `recover-metadata` is refused because a target that a forced recovery missed has a later epoch of a group without volumes. It passes at b494ea7. | [open](missed-epoch-of-an-unused-group.md); `KnownIssueOfUnusedGroups` |
 | 10700104327D | 03e0ff7 | G7 | The same message as 10500070858D. | not traced |
-| 20000030337 | e9f080d | G4 | Product bug. The nodes learned the epoch that ended a rebuild, and no replica stored its activation. The source was destroyed, and the metadata was restored. The install on the finished copy did not end the dispute, because the recovered record listed that replica as `syncing`. | [open](unused-epoch-lost-a-group.md); `KnownIssueOfDisputedPromotion` |
+| 20000030337 | e9f080d | G4 | Product bug. The nodes learned the epoch that ended a rebuild, and no replica stored its activation. The source was destroyed, and the metadata was restored. The install on the finished copy did not end the dispute, because the recovered record listed that replica as `syncing`. | [fixed](unused-epoch-lost-a-group.md); passes with it |
 | 21500126086D | 42fa74f | G4 | The cost of b20894f. A rolled-back drive showed the recovery an install without its activation, and was then replaced. Another drive was unreadable. The salvage did not trust the current `syncing` replica. It passes without that rule. | [open](restored-activation.md); `KnownIssueOfUnactivatedInstall` |
 | 21000161983 | 42fa74f | G4 | Product bug. The only member of an epoch was destroyed, and the metadata was restored. The former replica had received that record, but had restarted since. The nodes knew the epoch, so the salvage lost every block, although that epoch had acknowledged no write. It also fails at e9f080d. | [open](former-replica-forgot-the-last-record.md); `KnownIssueOfFormerRecord` |
 | 21500109200D | 42fa74f | R8 | Mistake of the simulator, as 10700013788D. An unacknowledged write was repaired and settled, and both its copies were then corrupted. The source crashed and lost the settled flag, which the `syncing` replica kept. It also fails at e9f080d. | oracle unchanged; still fails |

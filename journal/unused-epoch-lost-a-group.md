@@ -13,5 +13,5 @@
   the group (seeds 10300030838, 10500031570 and 10500075158). `KnownIssueOfUnactivatedEpoch` is expected to fail.
 - **Failed attempt:** A new stored field of `ReplicaReport` held the first of a replica's consecutive installs, and such installs ended the dispute. The seeds passed, but a
   stricter unit test showed that the group still did not serve. The change was not kept.
-- **Open for a promotion:** In seed 20000030337 the unused epoch ended a rebuild, and the source was destroyed. The recovered record lists the finished copy as `syncing`,
-  so its install does not end the dispute. `KnownIssueOfDisputedPromotion` is expected to fail. That test and the seed pass if the install of any member counts.
+- **Second fix:** In seed 20000030337 the unused epoch ended a rebuild, and the source was destroyed. The recovered record listed the finished copy as `syncing`,
+  so its install did not end the dispute. C1 includes `syncing` replicas, so the install of any member now counts. The seed and `DisputedPromotionTest` pass.

@@ -231,7 +231,7 @@ bool may_hide_disputed_epoch(const Group& group, const ReplicaAssignment& member
 
 bool is_disputed_epoch_unused(const Group& group) {
   return std::ranges::any_of(group.assignments, [&](const ReplicaAssignment& member) {
-    if (!member.is_member() || !is_in_sync(*member.replica) || !member.drive->is_reachable()) return false;
+    if (!member.is_member() || !member.drive->is_reachable()) return false;
     const auto install = member.drive->inactive_epochs.find(group.get_id());
     return install != member.drive->inactive_epochs.end() && install->second == group.disputed_epoch &&
            !may_be_restored_with_seal(member) && !member.stored->is_rolled_back() && is_proven(group, member);

@@ -31,7 +31,7 @@ bool may_originals_serve(const ClusterState& state, const Group& group);
 // and its seal. Precondition: the active record names the assignment.
 bool may_hide_disputed_epoch(const Group& group, const ReplicaAssignment& member);
 
-// A proven in_sync replica has installed the disputed epoch and never activated it. That epoch has therefore
+// A proven replica has installed the disputed epoch and never activated it. That epoch has therefore
 // answered no IO (C1), and the node knows nothing that the drives do not show.
 bool is_disputed_epoch_unused(const Group& group);
 

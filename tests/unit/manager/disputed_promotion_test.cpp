@@ -1,7 +1,5 @@
 // R5: the metadata is lost after the activation that promotes the successor of `first`. No replica has stored
 // that activation, and `second` is destroyed.
-#include <gtest/gtest-spi.h>
-
 #include "unit/manager/recovery_fixture.h"
 
 namespace twinblock::manager {
@@ -38,12 +36,7 @@ TEST_F(DisputedPromotionTest, GroupWaitsIfTheNodeKnowsAnEpochAfterThePromotion) 
   EXPECT_FALSE(does_group_serve(2));
 }
 
-using KnownIssueOfDisputedPromotion = DisputedPromotionTest;
-
-TEST_F(KnownIssueOfDisputedPromotion, GroupServesIfTheNodeKnowsThePromotion) {
-  const bool is_serving = does_group_serve(1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_serving), "is_serving");
-}
+TEST_F(DisputedPromotionTest, GroupServesIfTheNodeKnowsThePromotion) { EXPECT_TRUE(does_group_serve(1)); }
 
 }  // namespace
 }  // namespace twinblock::manager
