@@ -241,6 +241,14 @@ def test_administrator_credential_expires_and_revocation_warns(cluster):
     assert "in use" not in cluster.run("credential", "revoke", "administrator:guest").stderr
 
 
+def test_wait_reports_a_credential_that_has_expired_since_its_start(cluster):
+    options = {"lifetime": "3s", "output_directory": cluster.work_directory}
+    cluster.run("credential", "issue", "administrator", "guest", **options)
+    config_path = write_client_config(cluster, cluster.work_directory / "guest.pem")
+    cluster.kill("manager-1")
+    assert_refused(cluster.run("cluster", "wait", cluster=config_path, timeout=5, check=False), "has expired")
+
+
 def test_support_bundle_has_no_key_and_no_block_data(cluster):
     marker = b"block-data-marker-0123456789abcd"
     connect_nbd(cluster.serve(cluster.create_volume("data")).get_uri()).pwrite(marker * 128, 0)

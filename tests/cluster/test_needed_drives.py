@@ -19,8 +19,9 @@ from maintenance_support import (
     wait_for_problem,
     wait_for_target_state,
 )
+from metadata_support import back_up_manager, kill_simultaneously, restore_manager
 from operations_support import assert_refused, get_problems
-from recovery_support import check_volume, corrupt_pattern, erase_metadata, make_block
+from recovery_support import check_volume, corrupt_pattern, erase_metadata, fill_volume, make_block
 
 
 def list_configured_drives(cluster, target_id):
@@ -166,3 +167,33 @@ def test_manager_without_metadata_confirms_no_drain_and_no_format(start_cluster)
     wait_for_problem(cluster, cause="metadata_unusable")
     assert_refused(format_drive(cluster, mirror_id), "the cluster is unavailable")
     assert drain.wait() == 1
+
+
+def test_manager_on_an_unverified_backup_confirms_no_drain_and_unlists_no_drive(start_cluster):
+    cluster = start_cluster(targets=5, drives=2, groups_per_volume=1, drive_size="256M")
+    back_up_manager(cluster)
+    fill_volume(cluster, cluster.create_volume("data", VOLUME_BYTES), VOLUME_BYTES)
+    drained_id, mirror_id = cluster.get_replica_targets("data")
+    for target_id in (drained_id, mirror_id):
+        block_copies(cluster, target_id)
+    drain = cluster.spawn("drain", [TWINBLOCK, "target", "drain", drained_id, "--timeout", "6"])
+    wait_until(lambda: list_replicas(cluster, "syncing"), "the move")
+    kill_simultaneously(cluster, *cluster.list_process_ids())
+    restore_manager(cluster)
+    cluster.start(only="manager-1")
+    assert drain.wait() == 1
+
+    drive_paths = list_configured_drives(cluster, mirror_id)
+    result = cluster.run("drive", "remove", mirror_id, cluster.get_drive_path(mirror_id), check=False)
+    assert_refused(result, "the manager changes nothing")
+    assert list_configured_drives(cluster, mirror_id) == drive_paths
+
+
+def test_drain_of_an_unused_target_ends_during_an_outage_with_verified_metadata(start_cluster):
+    cluster, replica_ids = start_with_one_group(start_cluster)
+    unused_id = min(set(cluster.list_process_ids("target")) - set(replica_ids))
+    cluster.kill(unused_id)
+    wait_for_target_state(cluster, unused_id, "down")  # So that it cannot become a replacement.
+    kill_simultaneously(cluster, *(set(cluster.list_process_ids("target")) - {unused_id}))
+    wait_for_problem(cluster, cause="no_quorum")
+    assert "is drained" in cluster.run("target", "drain", unused_id, timeout=60).stdout

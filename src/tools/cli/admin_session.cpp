@@ -2,6 +2,7 @@
 
 #include "client/client_node.h"
 #include "io/task_scope.h"
+#include "protocol/status_outage.h"
 #include "tools/cli/output.h"
 
 namespace twinblock {
@@ -28,19 +29,23 @@ bool needs_target_set(const pb::AdminRequest& request) {
          request.has_stop_cluster() || request.recover_metadata().allow_missing_targets();
 }
 
+// The managers would only close the connection.
+Status check_expiry(const Credential& credential) {
+  if (credential.identity.role != Role::kAdministrator ||
+      credential.expiry_time > std::chrono::system_clock::now())
+    return {};
+  return make_error(
+      ErrorCode::kPermissionDenied,
+      "the credential of administrator {} has expired; get another from `twinblock credential issue`",
+      credential.identity.name);
+}
+
 }  // namespace
 
 Result<std::unique_ptr<AdminSession>> AdminSession::open(const std::string& cluster_path) {
   auto config = load_cluster_config(cluster_path);
   if (!config.is_ok()) return config.get_status();
-  // The managers would only close the connection.
-  if (config->credential.identity.role == Role::kAdministrator &&
-      config->credential.expiry_time <= std::chrono::system_clock::now()) {
-    return make_error(
-        ErrorCode::kPermissionDenied,
-        "the credential of administrator {} has expired; get another from `twinblock credential issue`",
-        config->credential.identity.name);
-  }
+  TWINBLOCK_RETURN_IF_ERROR(check_expiry(config->credential));
   auto runtime = create_cluster_runtime(*config);
   if (!runtime.is_ok()) return runtime.get_status();
   auto session = std::make_unique<AdminSession>();
@@ -70,8 +75,20 @@ Result<pb::ClusterStatus> AdminSession::fetch_status(Duration timeout) {
   pb::AdminRequest request;
   request.mutable_get_status();
   auto reply = send_request(request, std::min(timeout, kAdminTimeout));
-  if (!reply.is_ok()) return reply.get_status();
-  return std::move(*reply->mutable_status());
+  if (reply.is_ok()) return std::move(*reply->mutable_status());
+  // An open connection outlives the credential, but a new one is refused.
+  TWINBLOCK_RETURN_IF_ERROR(check_expiry(config_.credential));
+  return reply.get_status();
+}
+
+Result<pb::ClusterStatus> AdminSession::fetch_verified_status() {
+  Result<pb::ClusterStatus> status = fetch_status();
+  if (!status.is_ok() || !has_outage(*status)) return status;
+  // A manager on a backup reports its status, but answers no volume query.
+  pb::AdminRequest request;
+  request.mutable_list_volumes()->set_limit(1);
+  TWINBLOCK_RETURN_IF_ERROR(send_request(request).get_status());
+  return fetch_status();
 }
 
 Result<pb::AdminReply> AdminSession::revoke_credential(uint64_t serial) {

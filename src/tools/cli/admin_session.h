@@ -21,6 +21,8 @@ class AdminSession {
 
   Result<pb::AdminReply> send_request(pb::AdminRequest request, Duration timeout = kAdminTimeout);
   Result<pb::ClusterStatus> fetch_status(Duration timeout = kAdminTimeout);
+  // Fails during an outage in which the targets have not proved the metadata current.
+  Result<pb::ClusterStatus> fetch_verified_status();
   Result<pb::AdminReply> revoke_credential(uint64_t serial);
   // Runs the event loop, which keeps the connections alive.
   void sleep_for(Duration duration);

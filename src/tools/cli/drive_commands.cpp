@@ -269,7 +269,7 @@ struct DriveSelection {
 };
 
 Result<DriveSelection> select_drive(AdminSession& session, const DriveOptions& options) {
-  const Result<pb::ClusterStatus> status = session.fetch_status();
+  const Result<pb::ClusterStatus> status = session.fetch_verified_status();
   if (!status.is_ok()) return status.get_status();
   const Result<pb::TargetStatus> target = get_target_status(*status, options.target_name);
   if (!target.is_ok()) return target.get_status();

@@ -340,7 +340,12 @@ Status wait_for_drain(AdminSession& session, const MaintenanceOptions& options) 
   Status failure;
   TWINBLOCK_RETURN_IF_ERROR(
       wait_for_status(session, "draining", options.timeout, [&](const pb::ClusterStatus& status) {
-        const Result<bool> is_complete = is_drain_complete(status, options);
+        Result<bool> is_complete = is_drain_complete(status, options);
+        if (is_complete.is_ok() && *is_complete && has_outage(status)) {
+          const Result<pb::ClusterStatus> verified_status = session.fetch_verified_status();
+          if (!verified_status.is_ok()) return std::string(verified_status.get_status().get_message());
+          is_complete = is_drain_complete(*verified_status, options);
+        }
         failure = is_complete.get_status();
         if (!failure.is_ok() || *is_complete) return std::string();
         return status.pending_move_count() == 0
