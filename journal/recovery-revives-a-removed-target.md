@@ -4,6 +4,12 @@
 After a backup, one drive moved to another target, and its former target was drained and removed. After a site reboot and a recovery on that backup,
 the cluster waited for the removed target until `cluster confirm-drives`.
 
-**Cause**, from reading. `add_drives` keeps the backup's target of a drive that still exists, and ignores its newer owner in the target list.
+**Cause.** `add_drives` keeps the backup's target of a drive that still exists, and ignores its newer owner in the target list.
 
-**State.** Open, with no attempt and no test.
+**Fix.** If a complete target list that is newer than the backup lacks the former target, the drive's record gets the listed target and the path that
+this target reports. It keeps its witnesses. The former target then has no drive, and is erased.
+A drive whose former target is still listed is accepted as before, when that target registers without it.
+
+**Cost.** None: a recovery on an empty store uses the same location.
+
+**Test.** `test_recovery_on_a_backup_restores_no_removed_target_whose_drive_has_moved`.

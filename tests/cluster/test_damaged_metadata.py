@@ -8,14 +8,16 @@ import pytest
 
 from harness.machine import TWINBLOCK, wait_until
 from harness.releases import RELEASE_DIRECTORIES, all_releases
+from maintenance_support import get_config_path, terminate_targets
 from metadata_support import (
     back_up_manager,
+    kill_simultaneously,
     restore_manager,
     start_processes,
     wait_for_running_targets,
     wait_for_status_text,
 )
-from operations_support import assert_refused
+from operations_support import assert_refused, edit_config
 from recovery_support import MIB, check_volume, erase_metadata, fill_volume, recover_with_all_targets
 
 
@@ -137,6 +139,34 @@ def test_recovery_on_a_backup_restores_no_cancelled_drain_and_no_removed_target(
     cluster.run("volume", "list")  # Waits for the registrations.
     states = {target["id"]: target["state"] for target in cluster.get_status()["targets"]}
     assert states == {"target-1": "up", "target-2": "up", "target-3": "up"}
+
+
+def test_recovery_on_a_backup_restores_no_removed_target_whose_drive_has_moved(start_cluster):
+    cluster = start_cluster(targets=4)
+    fill_volume(cluster, cluster.create_volume("data", "8M"), 8 * MIB)
+    back_up_manager(cluster)
+    cluster.run("target", "drain", "target-4")
+    terminate_targets(cluster, "target-1", "target-4")
+    cluster.get_drive_path("target-4").rename(cluster.get_drive_path("target-1", 2))
+    edit_config(get_config_path(cluster, "target-1"), drives=["drive-1.img", "drive-2.img"])
+    cluster.start(only="target-1")
+    wait_until(
+        lambda: "drained" in [drive["state"] for drive in cluster.get_target_status("target-1")["drives"]],
+        "the move of the drive",
+    )
+    cluster.wait_until_healthy()
+    cluster.run("target", "remove", "target-4")
+
+    running_ids = ["manager-1", "target-1", "target-2", "target-3"]
+    kill_simultaneously(cluster, *running_ids)
+    cluster.erase_commit_counters()
+    restore_manager(cluster)
+    start_processes(cluster, *running_ids)
+    wait_for_status_text(cluster, "refuses to lead")
+    recover_with_all_targets(cluster)
+    assert [target["id"] for target in cluster.get_status()["targets"]] == running_ids[1:]
+    cluster.wait_until_healthy()
+    check_volume(cluster, "data", 8 * MIB)
 
 
 @pytest.mark.skipif(not RELEASE_DIRECTORIES["1.0.0"].exists(), reason="needs scripts/build-previous-release")

@@ -252,6 +252,7 @@ class MetadataRecovery final : public TermHandler {
                   std::vector<Mutation>& mutations) const {
     std::set<std::string> removed_target_names = old_target_names_;
     std::set<std::string> old_drive_uuids;
+    std::vector<pb::StoredDrive> drives = evidence.list_original_drives(shards_);
     for (pb::StoredDrive drive : old_drives_) {
       old_drive_uuids.insert(drive.uuid());
       // R7: the rebuilt groups lack may_lack_last_commit, which a registration sets only for a changed count.
@@ -259,6 +260,14 @@ class MetadataRecovery final : public TermHandler {
       drive.clear_is_draining();
       drive.clear_is_slow();
       drive.clear_is_stopping();
+      // A leader has accepted the move, and the former target may never register again to confirm it.
+      if (evidence.was_target_unlisted_since(drive.target_name(), old_revision_)) {
+        const auto moved_drive = std::ranges::find(drives, drive.uuid(), &pb::StoredDrive::uuid);
+        if (moved_drive != drives.end() && !moved_drive->path().empty()) {
+          drive.set_target_name(moved_drive->target_name());
+          drive.set_path(moved_drive->path());
+        }
+      }
       mutations.push_back(encode_drive(drive));
       if (evidence.was_removed_since(drive.uuid(), old_revision_)) {
         mutations.back().value.reset();
@@ -266,7 +275,6 @@ class MetadataRecovery final : public TermHandler {
         removed_target_names.erase(drive.target_name());
       }
     }
-    std::vector<pb::StoredDrive> drives = evidence.list_original_drives(shards_);
     std::ranges::copy(metadata.missed_sources, std::back_inserter(drives));
     for (const pb::StoredDrive& drive : drives) {
       if (!old_drive_uuids.contains(drive.uuid())) mutations.push_back(encode_drive(drive));

@@ -196,10 +196,18 @@ Status RecoveryEvidence::check_target_releases() const {
                     to_integer(feature_level_), fmt::join(outdated_target_names_, ", "));
 }
 
+bool RecoveryEvidence::has_complete_list_after(uint64_t revision) const {
+  return target_list_.revision() > revision && !target_list_.is_incomplete();
+}
+
+bool RecoveryEvidence::was_target_unlisted_since(const std::string& target_name, uint64_t revision) const {
+  return has_complete_list_after(revision) &&
+         std::ranges::count(target_list_.targets(), target_name, &pb::ListedTarget::name) == 0;
+}
+
 bool RecoveryEvidence::was_removed_since(const std::string& drive_uuid, uint64_t revision) const {
   const uint32_t checksum = compute_drive_checksum(drive_uuid);
-  return target_list_.revision() > revision && !target_list_.is_incomplete() &&
-         !missed_drive_checksums_.contains(checksum) &&
+  return has_complete_list_after(revision) && !missed_drive_checksums_.contains(checksum) &&
          std::ranges::none_of(drive_checksums_,
                               [&](const auto& entry) { return entry.second.contains(checksum); });
 }

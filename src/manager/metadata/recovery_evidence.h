@@ -48,11 +48,14 @@ class RecoveryEvidence {
   Status check_target_releases() const;
   // Whether a complete target list from after `revision` lacks the drive, and no target has it.
   bool was_removed_since(const std::string& drive_uuid, uint64_t revision) const;
+  // Whether a complete target list from after `revision` lacks the target.
+  bool was_target_unlisted_since(const std::string& target_name, uint64_t revision) const;
   pb::StoredVoters make_voters() const;
   // The last location of each reported drive, so that a clone cannot register first.
   std::vector<pb::StoredDrive> list_original_drives(const ShardInventories& shards) const;
 
  private:
+  bool has_complete_list_after(uint64_t revision) const;
   void choose_history(const ShardInventories& shards);
   // Precondition: `target_list_` and `missed_targets_` are set.
   void find_rolled_back_targets(const ShardInventories& shards);
