@@ -1,6 +1,8 @@
-"""Placement on targets whose shards have different numbers of drives."""
+"""Placement on targets with several drives."""
 
 import pytest
+
+from harness.known_issue import expect_defect, known_issue
 
 
 def list_provisioned_bytes(cluster):
@@ -21,3 +23,17 @@ def test_shards_are_balanced_until_the_drives_fill(start_cluster):
         cluster.create_volume(f"large-{index}", size="256M")
     provisioned_bytes = list_provisioned_bytes(cluster)
     assert max(provisioned_bytes) / min(provisioned_bytes) < 1.15
+
+
+@known_issue("a replica moves only to a target that has no replica of its group")
+def test_rebalance_fills_new_drives_with_as_many_targets_as_copies(start_cluster):
+    cluster = start_cluster(targets=2, drive_size="1G")
+    cluster.create_volume("data", size="512M")
+    for target_id in cluster.list_process_ids("target"):
+        cluster.run("drive", "add", target_id, cluster.get_drive_path(target_id, 2), size="1G")
+        cluster.run("target", "restart", target_id)
+    cluster.run("cluster", "rebalance")
+    drives = [drive for target in cluster.get_status()["targets"] for drive in target["drives"]]
+    assert len(drives) == 4
+    with expect_defect():
+        assert all(drive["replica_count"] > 0 for drive in drives)
