@@ -39,10 +39,16 @@ void read_etcd_keys(TomlReader& reader, EtcdConfig& config) {
   reader.read_string("etcd.source_address", config.source_host);
 }
 
+Status validate_advertised_host(const std::string& host) {
+  if (!parse_address(host).is_ok()) return {};
+  return make_error(ErrorCode::kInvalidArgument, "{} has a port; omit it, as clients dial that of \"listen\"",
+                    quote_text(host));
+}
+
 void read_target_addresses(TomlReader& reader, TargetConfig& config) {
   std::string address;
   reader.read_string("listen", address, validate_address);
-  reader.read_string("advertised_host", config.advertised_host);
+  reader.read_string("advertised_host", config.advertised_host, validate_advertised_host);
   reader.read_string("metrics_listen", config.metrics_address, validate_address);
   const Result<HostAndPort> parsed = parse_address(address);
   if (!parsed.is_ok()) return;

@@ -5,7 +5,7 @@ import subprocess
 
 import pytest
 
-from operations_support import ApiClient, assert_refused
+from operations_support import ApiClient, assert_refused, edit_config
 from recovery_support import check_volume, fill_volume
 
 MIB = 1 << 20
@@ -50,6 +50,8 @@ def test_api_refuses_arguments_in_the_wrong_part_of_a_request(cluster):
         ("PATCH", "/v1/volumes/data", {"size_bytes": 2 * MIB, "expected_size_bytes": None}),
         ("POST", "/v1/volumes", {"name": "other", "size_bytes": MIB, "allowed_nodes": None}),
         ("DELETE", "/v1/volumes/data", {"volume_id": None}),
+        ("DELETE", "/v1/volumes/data", {"volume_id": 0}),
+        ("PATCH", "/v1/volumes/data", {"size_bytes": 2 * MIB, "volumeId": "0"}),
         ("POST", "/v1/targets/target-1/drain", {"drive": None}),
         ("POST", "/v1/targets/target-1/drain", {"drive": ""}),
         ("POST", "/v1/targets/target-1/drain", "{'drive': '',}"),
@@ -64,6 +66,31 @@ def test_api_refuses_a_missing_value_that_would_widen_a_request(start_cluster, m
     assert status_code == 400 and "omit it" in reply["message"], reply
     assert volume.items() <= cluster.show_volume("data").items()
     assert cluster.get_target_status("target-1")["state"] == "up"
+
+
+def test_api_refuses_a_body_that_contradicts_the_path(cluster):
+    cluster.create_volume("data")
+    client = ApiClient(cluster, cluster.directory / "administrator.pem")
+    for method, path, body in [
+        ("PATCH", "/v1/volumes/data", {"name": "other"}),
+        ("DELETE", "/v1/volumes/data", {"name": "other"}),
+        ("POST", "/v1/targets/target-1/drain", {"target_name": "target-2"}),
+        ("POST", "/v1/targets/target-1/drain", {"action": "TARGET_ACTION_RESUME"}),
+    ]:
+        status_code, reply = client.send_request(method, path, body)
+        assert status_code == 400 and "differs from the path" in reply["message"], (method, reply)
+    assert cluster.get_target_status("target-1")["state"] == "up"
+    assert client.send_request("PATCH", "/v1/volumes/data", {"name": "data", "iops_limit": 100})[0] == 200
+
+
+def test_configuration_check_refuses_an_advertised_host_with_a_port(cluster):
+    path = cluster.directory / "target-1/config.toml"
+    for host in ("store-1:7100", "10.0.0.1:7100", "[fd00::1]:7100"):
+        edit_config(path, advertised_host=host)
+        assert_refused(cluster.run("target", "run", "--check", config=path, check=False), "has a port")
+    for host in ("store-1", "10.0.0.1", "[fd00::1]", "fd00::1", "::1"):
+        edit_config(path, advertised_host=host)
+        cluster.run("target", "run", "--check", config=path)
 
 
 def test_empty_option_value_does_not_select_the_default(cluster):

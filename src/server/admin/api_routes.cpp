@@ -141,11 +141,17 @@ Status check_json_structure(std::string_view json) {
   return {};
 }
 
-// The parsed request cannot distinguish an empty drive from an absent one, which selects the whole target.
-bool mentions_drive(std::string_view json) {
+// The parsed request cannot distinguish an empty or zero value from an absent one.
+bool has_explicit_default(const google::protobuf::Message& arguments, const std::string& field_name,
+                          std::string_view json) {
+  const auto* field = arguments.GetDescriptor()->FindFieldByName(field_name);
+  if (field == nullptr || arguments.GetReflection()->HasField(arguments, field)) return false;
   const Json body = Json::parse(json, nullptr, false);
   // The parser of protobuf also accepts single quotes, unquoted keys and trailing commas.
-  return body.is_discarded() ? json.find("drive") != std::string_view::npos : body.contains("drive");
+  const auto has_key = [&](const std::string& key) {
+    return body.is_discarded() ? json.find(key) != std::string_view::npos : body.contains(key);
+  };
+  return has_key(field->name()) || has_key(field->json_name());
 }
 
 Result<pb::AdminRequest> build_request(const ApiRoute& route, std::string_view name,
@@ -174,15 +180,27 @@ Result<pb::AdminRequest> build_request(const ApiRoute& route, std::string_view n
       return make_error(ErrorCode::kInvalidArgument, "invalid request {}: {}",
                         route.method == "GET" ? "query" : "body", status.message().ToString());
   }
-  if (request.has_change_target() && request.change_target().drive().empty() && mentions_drive(json))
+  if (request.has_change_target() && has_explicit_default(arguments, "drive", json))
     return Status(ErrorCode::kInvalidArgument,
                   "invalid request body: drive is empty; omit it to select the whole target");
+  if (route.method != "GET" && has_explicit_default(arguments, "volume_id", json))
+    return Status(ErrorCode::kInvalidArgument,
+                  "invalid request body: volume_id is 0; omit it to accept any volume with that name");
   if (route.name_field != nullptr) {
     TWINBLOCK_RETURN_IF_ERROR(validate_name("resource", name));
-    arguments.GetReflection()->SetString(
-        &arguments, arguments.GetDescriptor()->FindFieldByName(route.name_field), std::string(name));
+    const auto* field = arguments.GetDescriptor()->FindFieldByName(route.name_field);
+    const std::string argument = arguments.GetReflection()->GetString(arguments, field);
+    if (!argument.empty() && argument != name)
+      return make_error(ErrorCode::kInvalidArgument, "invalid request: {} differs from the path; omit it",
+                        route.name_field);
+    arguments.GetReflection()->SetString(&arguments, field, std::string(name));
   }
-  if (request.has_change_target()) request.mutable_change_target()->set_action(route.target_action);
+  if (request.has_change_target()) {
+    const pb::TargetAction action = request.change_target().action();
+    if (action != pb::TARGET_ACTION_UNSPECIFIED && action != route.target_action)
+      return Status(ErrorCode::kInvalidArgument, "invalid request: action differs from the path; omit it");
+    request.mutable_change_target()->set_action(route.target_action);
+  }
   if (const std::string_view header = http_request.target_set_id; !header.empty()) {
     uint32_t target_set_id = 0;
     if (std::from_chars(header.begin(), header.end(), target_set_id).ptr != header.end() ||

@@ -37,12 +37,16 @@ TEST_F(AccessTokenTest, RejectsEveryTruncation) {
     EXPECT_FALSE(verify_access_token(manager, token.substr(0, size), {}).is_ok()) << size;
 }
 
-TEST(ApiRoutes, ThePathOverridesTheBody) {
-  const auto request = decode_api_request(
-      {.method = "POST",
-       .path = "/v1/targets/target-1/drain",
-       .content_type = "application/json",
-       .body = R"({"target_name": "target-2", "action": "TARGET_ACTION_REMOVE", "drive": "/dev/a"})"});
+TEST(ApiRoutes, TheBodyCannotOverrideThePath) {
+  const auto decode_drain = [](const std::string& body) {
+    return decode_api_request({.method = "POST",
+                               .path = "/v1/targets/target-1/drain",
+                               .content_type = "application/json",
+                               .body = body});
+  };
+  for (const char* body : {R"({"target_name": "target-2"})", R"({"action": "TARGET_ACTION_REMOVE"})"})
+    EXPECT_EQ(decode_drain(body).get_code(), ErrorCode::kInvalidArgument) << body;
+  const auto request = decode_drain(R"({"drive": "/dev/a"})");
   EXPECT_EQ(convert_to_json(request->change_target()),
             Json::parse(R"({"target_name": "target-1", "drive": "/dev/a", "action": "drain",
                       "incarnation": 0, "deferral_seconds": 0, "additional_target_names": [],
