@@ -485,6 +485,17 @@ void ExportRegistry::resume_connections(const std::string& volume_name) {
   held_connections_.erase(volume_name);
 }
 
+// A save writes all records and blocks the event loop, so concurrent callers share one that starts later.
+Task<Status> ExportRegistry::save_state_in_batch() {
+  const uint64_t previous_batch_count = saved_batch_count_;
+  co_await sleep_for(environment_, 0s);
+  if (saved_batch_count_ == previous_batch_count) {
+    ++saved_batch_count_;
+    last_batch_status_ = save_state_();
+  }
+  co_return last_batch_status_;
+}
+
 Task<> ExportRegistry::resume_export(Entry& entry, bool is_planned_restart) {
   if (!is_planned_restart && entry.record.mode() == pb::ATTACHMENT_MODE_SHARED &&
       entry.record.failure().empty()) {
@@ -501,9 +512,9 @@ Task<> ExportRegistry::resume_export(Entry& entry, bool is_planned_restart) {
                   entry.record.failure());
     std::ignore = co_await close_frontends(entry);
     if (entry.exported != nullptr) releases_.spawn(release_export(std::move(entry.exported)));
+    std::ignore = co_await save_state_in_batch();
   }
   entry.is_resuming = false;
-  std::ignore = save_state_();
   // No suspension separates this from publish_export, so a new connection finds those that it replaces.
   resume_connections(entry.record.volume_name());
   // The volume may have grown while no daemon ran.
@@ -530,7 +541,7 @@ Task<Status> ExportRegistry::resume_attachment(Entry& entry) {
   // Until its id is saved, a later process gets the same attachment, so this one must not use it (F3).
   for (bool is_first_attempt = true;; is_first_attempt = false) {
     Status status = entry.exported == nullptr ? create_export(entry, *attachment, false) : Status();
-    if (status.is_ok()) status = save_state_();
+    if (status.is_ok()) status = co_await save_state_in_batch();
     if (!record.failure().empty()) co_return ErrorCode::kFenced;
     if (status.is_ok()) co_return {};
     if (is_first_attempt) spdlog::error("cannot resume volume {} yet: {}", record.volume_name(), status);
@@ -550,9 +561,12 @@ Task<Status> ExportRegistry::recover_export(Entry& entry, bool is_planned_restar
       co_return {ErrorCode::kFenced, "a reservation aborted the node's writes during the restart"};
     entry.device->abort_queued_writes();
   }
-  const Status status = co_await entry.device->recover(entry.exported, is_planned_restart);
-  co_return status.get_code() == ErrorCode::kNotFound ? co_await entry.device->create(entry.exported)
-                                                      : status;
+  const bool is_index_saved = entry.device->get_index().has_value();
+  Status status = co_await entry.device->recover(entry.exported, is_planned_restart);
+  if (status.is_ok() && is_index_saved) co_return {};
+  if (status.get_code() == ErrorCode::kNotFound) status = co_await entry.device->create(entry.exported);
+  if (status.is_ok()) std::ignore = save_state_();
+  co_return status;
 }
 
 void ExportRegistry::resume_connection(const pb::ConnectionState& state) {

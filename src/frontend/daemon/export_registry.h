@@ -66,6 +66,7 @@ class ExportRegistry {
 
   Status create_export(Entry& entry, std::unique_ptr<Attachment>& attachment, bool is_new_export);
   Task<Status> open_export(Entry& entry, bool preempt, std::function<bool()> is_abandoned);
+  Task<Status> save_state_in_batch();
   Task<> resume_export(Entry& entry, bool is_planned_restart);
   Task<Status> resume_attachment(Entry& entry);
   Task<Status> recover_export(Entry& entry, bool is_planned_restart);
@@ -90,6 +91,8 @@ class ExportRegistry {
   DaemonPlatform& platform_;
   ClientNode& node_;
   std::function<Status()> save_state_;
+  uint64_t saved_batch_count_ = 0;
+  Status last_batch_status_;
   std::map<std::string, Entry> entries_;
   bool is_stopping_ = false;
   NbdNames nbd_names_;

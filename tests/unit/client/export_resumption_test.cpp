@@ -1,0 +1,146 @@
+// What the daemon saves while it resumes many exports.
+#include "frontend/daemon/export_registry.h"
+#include "unit/client/client_fixture.h"
+
+namespace twinblock {
+namespace {
+
+constexpr int kExportCount = 40;
+
+// Its create() returns the index that the lost device had.
+class FakeDevice final : public KernelDevice {
+ public:
+  FakeDevice(Environment& environment, const pb::ExportRecord& record, bool is_lost)
+      : KernelDevice(record.instance_id(),
+                     record.has_device_index() ? std::optional(record.device_index()) : std::nullopt),
+        environment_(environment),
+        is_lost_(is_lost) {}
+
+  Task<Status> create(std::shared_ptr<Export> /*exported*/) override {
+    is_starting_ = true;
+    co_await sleep_for(environment_, 1ms);
+    index_ = static_cast<uint32_t>(instance_id_);
+    is_starting_ = false;
+    co_return {};
+  }
+  Task<Status> recover(std::shared_ptr<Export> /*exported*/, bool /*is_planned_restart*/) override {
+    co_return is_lost_ ? Status(ErrorCode::kNotFound) : Status();
+  }
+  Task<Status> remove() override { co_return {}; }
+  Task<> update_size(std::shared_ptr<Export> /*exported*/) override { co_return; }
+  Task<Result<bool>> is_in_use() const override { co_return false; }
+  uint64_t read_size_bytes() const override { return 0; }
+
+ private:
+  std::string get_name() const override { return "fake"; }
+
+  Environment& environment_;
+  bool is_lost_;
+};
+
+class ExportResumptionTest : public ClientTest, private DaemonPlatform {
+ protected:
+  void SetUp() override {
+    ClientTest::SetUp();
+    node_ = create_client_node(process_, process_.get_networks(), {"node-1", {"manager-1:7000"}});
+    create_registry();
+    for (int index = 0; index < kExportCount; ++index) {
+      pb::DaemonAttachRequest request;
+      request.set_volume_name(fmt::format("volume-{}", index));
+      request.set_mode(pb::ATTACHMENT_MODE_SHARED);
+      request.add_frontends(pb::FRONTEND_NBD);
+      if (index % 2 == 0) request.add_frontends(pb::FRONTEND_NBD_DEVICE);
+      create_volume(request.volume_name(), 1 << 20);
+      ASSERT_TRUE(simulation_
+                      .run_task(registry_->attach(request, ExportRegistry::Origin::kControlSocket,
+                                                  [] { return false; }))
+                      .is_ok());
+    }
+  }
+
+  // After each step, every export that no longer resumes must have its record in the saved state.
+  void restart_registry(bool is_planned_restart) {
+    pb::DaemonState state = saved_state_;
+    state.set_is_drained(is_planned_restart);
+    create_registry();
+    save_count_ = 0;
+    TaskScope resumption(process_);
+    resumption.spawn(registry_->resume(state, kNoDeadline));
+    // The manager's replies arrive while the process is busy.
+    process_.set_iteration_cost(50ms);
+    ASSERT_TRUE(simulation_.run_until([&] {
+      const std::vector<pb::ExportRecord> records = registry_->get_records();
+      for (int index = 0; index < kExportCount; ++index) {
+        if (registry_->describe_export(records[index].volume_name()).is_resuming() &&
+            !registry_->get_nbd_exports().contains(records[index].nbd_export_name()))
+          continue;
+        EXPECT_EQ(records[index].SerializeAsString(), saved_state_.exports(index).SerializeAsString());
+      }
+      return HasFailure() || (resumption.is_empty() && registry_->check_resumed().is_ok());
+    }));
+  }
+
+  sim::Process& process_ = simulation_.add_process("node-1", Role::kClient);
+  bool are_devices_lost_ = false;
+  int save_count_ = 0;
+  pb::DaemonState saved_state_;
+  std::unique_ptr<ClientNode> node_;
+  std::optional<ExportRegistry> registry_;
+
+ private:
+  void create_registry() {
+    registry_.emplace(process_, static_cast<DaemonPlatform&>(*this), *node_, "", [this] {
+      pb::DaemonState state;
+      for (pb::ExportRecord& record : registry_->get_records()) *state.add_exports() = std::move(record);
+      return save_state(state);
+    });
+  }
+
+  Status save_state(const pb::DaemonState& state) override {
+    saved_state_ = state;
+    ++save_count_;
+    return {};
+  }
+  Result<std::unique_ptr<WriteRecordStorage>> open_write_records(const pb::ExportRecord&) override {
+    return std::make_unique<VolatileWriteRecordStorage>();
+  }
+  std::unique_ptr<KernelDevice> make_device(const pb::ExportRecord& record, ConnectionSet&) override {
+    if (!contains_frontend(record.frontends(), pb::FRONTEND_NBD_DEVICE)) return nullptr;
+    return std::make_unique<FakeDevice>(process_, record, are_devices_lost_);
+  }
+  uint64_t draw_random_value() override { return simulation_.get_random()(); }
+  void remove_write_records(const pb::ExportRecord&) override {}
+
+  // The exports have no sockets.
+  Result<std::unique_ptr<Listener>> listen(const std::string&, Network::AcceptCallback) override {
+    return Status(ErrorCode::kUnavailable);
+  }
+  uint64_t get_socket_file_id(const std::string&) const override { return 0; }
+  void create_socket_file(const std::string&) override {}
+  Task<Status> release_socket(std::unique_ptr<Stream>, TimePoint, pb::ConnectionState&) override {
+    co_return ErrorCode::kUnavailable;
+  }
+  std::unique_ptr<Stream> adopt_socket(const pb::ConnectionState&) override { return nullptr; }
+};
+
+TEST_F(ExportResumptionTest, ExportsOfAPlannedRestartShareTheirSaves) {
+  restart_registry(/*is_planned_restart=*/true);
+  EXPECT_EQ(registry_->get_nbd_exports().size(), kExportCount);
+  EXPECT_LT(save_count_, kExportCount / 2);
+}
+
+TEST_F(ExportResumptionTest, ExportsThatFailAfterACrashShareTheirSaves) {
+  restart_registry(/*is_planned_restart=*/false);
+  for (const pb::ExportRecord& record : saved_state_.exports()) EXPECT_NE(record.failure(), "");
+  EXPECT_LT(save_count_, kExportCount / 2);
+}
+
+TEST_F(ExportResumptionTest, IndexOfARecreatedDeviceIsSaved) {
+  are_devices_lost_ = true;
+  restart_registry(/*is_planned_restart=*/true);
+  EXPECT_EQ(std::ranges::count_if(saved_state_.exports(), &pb::ExportRecord::has_device_index),
+            kExportCount / 2);
+}
+
+}  // namespace
+}  // namespace twinblock
