@@ -48,6 +48,12 @@ uint32_t hash_bytes(ByteSpan bytes) {
       crc64_jones_norm(0, reinterpret_cast<const unsigned char*>(bytes.data()), bytes.size()));
 }
 
+// For std::ranges::binary_search: a resend can have thousands of equal originals.
+WriteTable::Entries sort_by_address(WriteTable::Entries entries) {
+  std::ranges::sort(entries);
+  return entries;
+}
+
 }  // namespace
 
 uint32_t ExportRequest::Write::compute_checksum(const ByteRange& part) const {
@@ -334,7 +340,8 @@ Task<Status> ExportRequest::execute_resend(const Write& write, Operation& operat
   const bool is_late = std::ranges::any_of(originals, [this](const Entry* original) {
     return may_resend_late(original) && original->process_id == 0;
   });
-  const Result<Entry*> entry = record_write_start(write, flags, originals);
+  const WriteTable::Entries sorted_originals = sort_by_address(originals);
+  const Result<Entry*> entry = record_write_start(write, flags, sorted_originals);
   if (!entry.is_ok()) co_return entry.get_status();
   // A write that changes nothing may be a new one, so the real resend must still find its original.
   const bool is_compared = flags == kConflictFlags && !is_aborted && write.kind != Kind::kCompareAndWrite;
@@ -352,7 +359,7 @@ Task<Status> ExportRequest::execute_resend(const Write& write, Operation& operat
     // This write explains every later read of its data, so the originals may take effect at any other time.
     if (status.is_ok() && (possible_flags & WriteRecord::kObserved) == 0) {
       for (const Entry* original : find_originals(write)) {
-        if (std::ranges::count(originals, original) > 0)
+        if (std::ranges::binary_search(sorted_originals, original))
           export_.writes_.get_record(*original).flags |= WriteRecord::kInvisible;
       }
     }
@@ -511,12 +518,12 @@ WriteTable::Entries ExportRequest::find_overlapping_writes(const ByteRange& rang
 }
 
 Result<Entry*> ExportRequest::record_write_start(const Write& write, uint8_t flags,
-                                                 const WriteTable::Entries& originals) {
+                                                 const WriteTable::Entries& sorted_originals) {
   // The result of a compare-and-write reveals earlier writes, and depends on its own place among them.
   const uint8_t read_flag = write.kind == Kind::kCompareAndWrite ? WriteRecord::kObserved : 0;
   for (Entry* other : find_overlapping_writes(write.range)) {
     if (write.kind == Kind::kZeroes && export_.writes_.get_record(*other).kind == Kind::kZeroes) continue;
-    if (write.kind == Kind::kData && std::ranges::count(originals, other) > 0) continue;
+    if (write.kind == Kind::kData && std::ranges::binary_search(sorted_originals, other)) continue;
     // A resend on one connection can be read before its original on another.
     if (const WriteRecord& record = export_.writes_.get_record(*other);
         write.kind == Kind::kData && record.kind == Kind::kData && record.range == write.range &&

@@ -103,7 +103,7 @@ class ExportRequest final : private WriteGuard {
   uint8_t get_flags(const WriteTable::Entry& original) const;
   Result<WriteTable::Entry*> add_record(const Write& write, uint8_t flags);
   Result<WriteTable::Entry*> record_write_start(const Write& write, uint8_t flags,
-                                                const WriteTable::Entries& originals);
+                                                const WriteTable::Entries& sorted_originals);
   bool arrived_without_access() const;
   void record_write_end(WriteTable::Entry& entry, const OperationGate::Operation& operation,
                         const Status& status);

@@ -1,6 +1,8 @@
 // Rules F4 and F5, without a wire protocol.
 #include <gtest/gtest-spi.h>
 
+#include <ctime>
+
 #include "base/checksum.h"
 #include "unit/frontend/frontend_fixture.h"
 
@@ -42,8 +44,8 @@ class ResendTest : public FrontendFixture {
   }
 
   // Only the volume and the write records survive.
-  void crash_daemon() {
-    const std::span records = exports["volume"]->get_write_table().get_records();
+  void crash_daemon() { crash_daemon(exports["volume"]->get_write_table().get_records()); }
+  void crash_daemon(std::span<const WriteRecord> records) {
     auto storage = std::make_unique<VolatileWriteRecordStorage>(std::as_bytes(records));
     auto attachment =
         std::make_unique<MemoryAttachment>(process, "volume", kVolumeSizeBytes, volume->get_mode());
@@ -527,6 +529,38 @@ using KnownIssueOfComparisonQueue = ComparisonQueueTest;
 TEST_F(KnownIssueOfComparisonQueue, EndsWithinTheTimeout) {
   const Duration duration = measure_resends();
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(duration, 10s), "duration");
+}
+
+TEST_F(ResendTest, CostOfAResendIsNotQuadraticInItsEqualOriginals) {
+  write_bytes(*first, old_block);
+  reconnect();
+  const WriteRecord original = *std::ranges::find(exports["volume"]->get_write_table().get_records(),
+                                                  ByteRange{0, kBlockSize}, &WriteRecord::range);
+  const auto measure_cpu_time = [&](size_t original_count) {
+    crash_daemon(std::vector(original_count, original));
+    const std::clock_t start_time = std::clock();
+    expect_applied_write();
+    return std::clock() - start_time;
+  };
+  EXPECT_LT(measure_cpu_time(60'000), 40 * measure_cpu_time(3'000) + CLOCKS_PER_SEC / 2);
+}
+
+using KnownIssueOfOverlappingResends = ResendTest;
+
+// Each resend runs alone in its range, so their latencies add up.
+TEST_F(KnownIssueOfOverlappingResends, EqualWritesSucceedAsTheirOriginalsDid) {
+  volume->latency = 100ms;
+  const auto count_failed_writes = [this] {
+    std::array<std::optional<ErrorCode>, 200> results;
+    TaskScope requests(process);
+    for (auto& result : results) requests.spawn(store_value(start_write(*first, old_block), result));
+    run(requests.wait_for_all());
+    return results.size() - std::ranges::count(results, ErrorCode::kOk);
+  };
+  ASSERT_EQ(count_failed_writes(), 0);
+  reconnect();
+  const size_t failure_count = count_failed_writes();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure_count, 0), "failure_count");
 }
 
 TEST_F(ResendTest, ExportMayNotEvictTheRecordOfAPossibleProxy) {
