@@ -8,7 +8,7 @@ from types import SimpleNamespace
 from frontend_support import HOST_NQN, Daemon
 from harness.known_issue import expect_defect, known_issue
 from harness.machine import wait_until
-from nvme_queue_support import connect_queues
+from nvme_queue_support import connect_queues, get_nvme_endpoint
 from pipelined_nbd_support import BLOCK_SIZE, FLUSH, MIB, NEW_BLOCK, READ, PipelinedNbdClient
 from test_partial_resume import create_volumes_on_disjoint_targets
 
@@ -91,3 +91,25 @@ def test_request_whose_group_fails_late_in_a_planned_restart_ends_within_its_tim
     assert error_number == errno.EIO
     with expect_defect():
         assert seconds < MAX_STALL_SECONDS
+
+
+@known_issue("a planned restart holds all new requests while it waits 15 s for a stalled client")
+def test_request_beside_a_stalled_nvme_host_ends_within_its_timeout(cluster, monkeypatch):
+    monkeypatch.setattr("queues.HOST_NQN", HOST_NQN)
+    daemon = Daemon(cluster)
+    daemon.attach(cluster.create_volume("held"))
+    port, subsystem_nqn = get_nvme_endpoint(daemon.attach(cluster.create_volume("stalled")))
+    admin_queue, queue = connect_queues(SimpleNamespace(port=port, subsystem_nqn=subsystem_nqn))
+    held_client = PipelinedNbdClient(daemon.socket_path, "held")
+    with queue.open_request() as command_id, ThreadPoolExecutor() as executor:
+        # The host never answers the R2T of this write.
+        queue.send_bytes(queue.encode_command(command_id, 1, queue.encode_range(0, 65536), bytes(65536)))
+        queue.wait_for_message(command_id)
+        restart = executor.submit(daemon.run, "daemon", "restart", check=False)
+        wait_until(lambda: not (daemon.state_directory / "control.sock").exists(), "the start of the drain")
+        error_number, seconds = measure_call(held_client.write_bytes, NEW_BLOCK)
+        restart.result()
+    admin_queue.close()
+    assert error_number == 0
+    with expect_defect():
+        assert seconds < 10

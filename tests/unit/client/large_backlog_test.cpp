@@ -36,5 +36,18 @@ TEST_F(KnownIssueOfLargeBacklog, RequestsThatFitIntoTheTimeoutSucceed) {
   EXPECT_NONFATAL_FAILURE(EXPECT_GE(success_count, 2), "success_count");
 }
 
+using KnownIssueOfLargeDiscards = ClientTest;
+
+// All chunks of 2 GiB share one timeout, and 16 are in flight. A slow network stands for a larger volume.
+TEST_F(KnownIssueOfLargeDiscards, DiscardOfAWholeSharedVolumeSucceeds) {
+  constexpr uint64_t kSizeBytes = uint64_t{16} << 40;
+  create_volume("large", kSizeBytes);
+  Client& client = attach(pb::ATTACHMENT_MODE_SHARED, 10s, "large");
+  fabric_.options.delay = 20ms;
+  ASSERT_EQ(wait_for(start_io(client.volume->write_zeroes(0, kSizeBytes / 16))), ErrorCode::kOk);
+  const ErrorCode result = wait_for(start_io(client.volume->write_zeroes(0, kSizeBytes)));
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(result, ErrorCode::kTimeout), "result");
+}
+
 }  // namespace
 }  // namespace twinblock
