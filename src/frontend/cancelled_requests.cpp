@@ -27,14 +27,16 @@ CancelledRequests::Attempt::~Attempt() {
   if (!is_tracked_ || owner_.is_rate_limited_ || owner_.histories_.size() >= kMaxHistoryCount) return;
   owner_.last_cancellation_time_ = owner_.get_running_time();
   const Duration duration = owner_.last_cancellation_time_ - start_time_;
-  const History history{history_.total_duration + duration, duration};
+  const History history{history_.total_duration + duration, duration, history_.last_duration};
   owner_.histories_.emplace(std::pair(key_, -history.total_duration), history);
 }
 
 // The last attempt gets half of the client's timeout, in which it can still succeed.
 Duration CancelledRequests::Attempt::get_used_time() const {
   if (history_.total_duration < OperationGate::kRequestTimeout) return {};
-  return std::max<Duration>(OperationGate::kRequestTimeout - history_.last_duration / 2, 0s);
+  // One short attempt does not show the timeout, because its client may have been killed.
+  const Duration client_timeout = std::max(history_.last_duration, history_.previous_duration);
+  return std::max<Duration>(OperationGate::kRequestTimeout - client_timeout / 2, 0s);
 }
 
 }  // namespace twinblock

@@ -15,6 +15,7 @@ class CancelledRequests {
   struct History {
     Duration total_duration{};
     Duration last_duration{};
+    Duration previous_duration{};  // Of the attempt before the last.
   };
 
  public:

@@ -68,6 +68,8 @@ class Connection : public StreamHandler, private ExportSession::Transport {
 
   // Returns the number of bytes consumed, or 0 to wait for more.
   virtual size_t handle_message(ByteSpan bytes) = 0;
+  // Such a message does not wait for identify_peer(), because its client can close the socket at once.
+  virtual bool starts_with_disconnect(ByteSpan /*bytes*/) const { return false; }
   // Called before the requests are cancelled.
   virtual void handle_close() {}
   // Records the writes that the unread input of a lost connection may contain.

@@ -145,6 +145,7 @@ class Export {
   size_t buffered_bytes_ = 0;
   VolumeStateQuery state_query_{environment_, *attachment_};
   IntrusiveList<AutoUnlinkHook> sessions_;
+  uint64_t opened_session_count_ = 0;  // Includes the ended ones. Those of the previous process count as one.
 };
 
 // By NBD export name, or by volume name for NVMe.

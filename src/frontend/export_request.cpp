@@ -98,11 +98,10 @@ void ExportRequest::mark_unsent_writes() {
 }
 
 // F4: a client takes its own close for the failure of its requests. If the connection is still open now,
-// every write that begins after the close orders after this one. On the only session of an exclusive export,
-// such a write needs a new session, which then makes this check apply.
+// every write that begins after the close orders after this one. On the first session of an exclusive export,
+// such a write needs a second one, which makes this check apply, also after it has ended.
 bool ExportRequest::approve_transmission() {
-  const bool has_other_writers =
-      export_.is_shared() || &export_.sessions_.front() != &export_.sessions_.back();
+  const bool has_other_writers = export_.is_shared() || export_.opened_session_count_ > 1;
   // This also stops the writes of an ended export, so the simulator disables it for those with the abort.
   const bool is_enabled = is_rule_enabled(ProtocolRule::kF4OpenConnection) &&
                           (is_rule_enabled(ProtocolRule::kF4AbortOnFailure) || export_.get_status().is_ok());

@@ -21,6 +21,7 @@ ExportSession::ExportSession(std::shared_ptr<Export> exported, Transport& transp
       client_id_(client_id),
       access_generation_(export_->attachment_->get_access_generation()) {
   export_->sessions_.push_back(*this);
+  ++export_->opened_session_count_;
 }
 
 bool ExportSession::update_access() {
@@ -77,7 +78,9 @@ void ExportSession::release_process() {
 }
 
 bool ExportSession::may_have_interrupted_client(bool has_disconnected) const {
-  return !has_disconnected && peer_kind_ && has_own_clients(*peer_kind_);
+  if (has_disconnected || !peer_kind_) return false;
+  const bool is_unidentified = peer_kind_ == PeerKind::kExited || peer_kind_ == PeerKind::kUnknown;
+  return has_own_clients(*peer_kind_) || (is_unidentified && was_possible_proxy_);
 }
 
 // An NVMe host resends only on a new controller, and that closes the old one first.
@@ -214,7 +217,9 @@ void ExportSession::save_state(pb::SessionState& state) const {
 }
 
 void ExportSession::restore_state(const pb::SessionState& state) {
+  ++export_->opened_session_count_;
   access_generation_ = state.access_generation();
+  was_possible_proxy_ = state.reuses_cookies();
   // An earlier release saved a proxy as a client. A peer that has exited cannot be identified again.
   ignores_delivery_ =
       (state.reuses_cookies() && !trusts_delivery()) || (may_be_proxy() && peer_kind_ != PeerKind::kExited);

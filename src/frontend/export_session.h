@@ -131,6 +131,7 @@ class ExportSession : public AutoUnlinkHook {
   uint64_t abandon_sequence_ = export_->writes_.get_abandon_sequence();
   // Also set once an NBD client has reused a cookie, because it then confirms its own replies.
   bool ignores_delivery_ = false;
+  bool was_possible_proxy_ = false;  // For the previous process, which may be the last to have seen the peer.
   std::optional<PeerKind> peer_kind_;  // Empty if the transport is no socket of the kernel.
   std::optional<PeerProcess> peer_process_;
   int process_id_ = 0;  // For WriteTable::Entry.

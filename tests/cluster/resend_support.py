@@ -1,7 +1,11 @@
 """Proxies in front of an export, and the step that makes a resend unsafe."""
 
+import os
+import signal
+from pathlib import Path
+
 from harness.machine import wait_until
-from pipelined_nbd_support import NEW_BLOCK, OLD_BLOCK, PipelinedNbdClient
+from pipelined_nbd_support import DISCONNECT, FLUSH, MIB, NEW_BLOCK, OLD_BLOCK, READ, PipelinedNbdClient
 
 
 def read_and_overwrite(server):
@@ -44,3 +48,25 @@ def start_nbd_server(cluster, daemon, program, nbdkit_parameters=("export=volume
     wait_until(pid_path.exists, program)
     server.socket_path = path
     return server
+
+
+def kill_during_planned_restart(cluster, daemon, process):
+    """Kills `process` after the exec, and before any export resumes."""
+    manager_ids = cluster.list_process_ids("manager")
+    # Its unread reply prolongs the drain.
+    blocking_client = PipelinedNbdClient(daemon.socket_path)
+    blocking_client.send_request(READ, 0, 32 * MIB)
+    blocking_client.wait_for_unread_replies()
+    task_directory = Path(f"/proc/{daemon.process.pid}/task")
+    thread_ids = set(os.listdir(task_directory)) - {str(daemon.process.pid)}
+    daemon.process.popen.send_signal(signal.SIGUSR1)
+    wait_until(lambda: not (daemon.state_directory / "control.sock").exists(), "the start of the drain")
+    cluster.pause(*manager_ids)
+    assert blocking_client.receive_reply()[0] == 0
+    wait_until(lambda: thread_ids.isdisjoint(os.listdir(task_directory)), "the exec")
+    process.kill()
+    cluster.resume(*manager_ids)
+    assert blocking_client.execute_request(FLUSH) == 0
+    blocking_client.send_request(DISCONNECT)
+    assert blocking_client.socket.recv(1) == b""
+    wait_until(lambda: daemon.run("daemon", "status", check=False).returncode == 0, "the control socket")

@@ -3,6 +3,7 @@
 import errno
 import json
 import os
+import signal
 import socket
 import subprocess
 import sys
@@ -10,10 +11,11 @@ import sys
 import pytest
 
 from frontend_support import Daemon
+from harness.known_issue import expect_defect, known_issue
 from harness.machine import REPOSITORY_DIRECTORY, wait_until
 from nvme_queue_support import connect_queues, serve_nvme
-from pipelined_nbd_support import OLD_BLOCK, PipelinedNbdClient, abandon_write
-from resend_support import read_and_overwrite, wait_for_record_removal
+from pipelined_nbd_support import NEW_BLOCK, OLD_BLOCK, PipelinedNbdClient, abandon_write
+from resend_support import kill_during_planned_restart, read_and_overwrite, wait_for_record_removal
 
 
 @pytest.fixture
@@ -168,3 +170,34 @@ def test_emulator_that_has_started_an_nbd_server_confirms_nothing(cluster, daemo
     emulator.kill()
     read_and_overwrite(daemon)
     assert PipelinedNbdClient(daemon.socket_path).write_bytes(OLD_BLOCK) == errno.EIO
+
+
+def test_write_of_a_program_that_exits_during_a_restart_can_be_repeated(cluster):
+    daemon = Daemon(cluster)
+    daemon.attach(cluster.create_volume("volume"), mode="shared")
+    program = start_program(
+        cluster, f"client = PipelinedNbdClient('{daemon.socket_path}')", "client.write_bytes(OLD_BLOCK)"
+    )
+    kill_during_planned_restart(cluster, daemon, program)
+    assert read_and_overwrite(daemon).write_bytes(OLD_BLOCK) == 0
+
+
+@known_issue("the exit of the connecting process confirms the writes of a child that inherited its socket")
+def test_resend_of_a_child_replaces_no_write_after_the_exit_of_its_parent(cluster, daemon, exit_stack):
+    parent = start_program(
+        cluster,
+        f"client = PipelinedNbdClient('{daemon.socket_path}')",
+        "client.read_bytes()",
+        "if os.fork() != 0: time.sleep(600)",
+        "client.send_write(OLD_BLOCK)",
+        "client.wait_for_unread_replies()",
+        "client.socket.shutdown(socket.SHUT_RDWR)",
+        "os.write(1, b'%d ' % os.getpid())",
+    )
+    exit_stack.callback(os.kill, int(parent.stdout_path.read_text().split()[0]), signal.SIGKILL)
+    client = read_and_overwrite(daemon)
+    parent.kill()
+    client.write_bytes(OLD_BLOCK)  # The daemon cannot tell it from the child's resend.
+    data = client.read_bytes()
+    with expect_defect():
+        assert data == NEW_BLOCK

@@ -6,6 +6,7 @@ import shutil
 import socket
 import subprocess
 import sys
+import time
 
 import nbd
 import pytest
@@ -15,7 +16,7 @@ from harness.known_issue import expect_defect, known_issue
 from harness.machine import TWINBLOCK, wait_until
 from operations_support import assert_refused
 from pipelined_nbd_support import DISCONNECT, OLD_BLOCK, PipelinedNbdClient
-from resend_support import read_and_overwrite, start_nbd_server, start_proxy
+from resend_support import kill_during_planned_restart, read_and_overwrite, start_nbd_server, start_proxy
 
 BLOCK = b"x" * 4096
 
@@ -216,4 +217,27 @@ def test_new_attach_ends_the_refusals_of_a_record_that_does_not_expire(daemon, h
     daemon.run("detach", "volume")
     export_name = daemon.attach("volume")["nbd_export"]
     assert PipelinedNbdClient(daemon.socket_path, export_name).write_bytes(OLD_BLOCK) == 0
+    assert_name_is_refused(daemon, "volume")
+
+
+def test_export_keeps_its_name_after_clients_that_only_disconnect(daemon):
+    daemon.attach("volume")
+    for _ in range(20):
+        client = PipelinedNbdClient(daemon.socket_path)
+        client.send_request(DISCONNECT)
+        time.sleep(0.0002)  # The daemon reads the request while it identifies the client.
+        client.close()
+    daemon.run("detach", "volume")
+    assert daemon.attach("volume")["nbd_export"] == "volume"
+
+
+def test_client_of_a_proxy_that_ends_during_a_restart_reaches_no_later_writable_export(cluster, daemon):
+    daemon.attach("volume")
+    proxy_path = cluster.work_directory / "proxy.sock"
+    proxy = start_proxy(cluster, f"UNIX-LISTEN:{proxy_path}", f"UNIX-CONNECT:{daemon.socket_path}")
+    client = PipelinedNbdClient(proxy_path)
+    client.read_bytes()
+    kill_during_planned_restart(cluster, daemon, proxy)
+    daemon.run("detach", "volume")
+    daemon.attach("volume")
     assert_name_is_refused(daemon, "volume")

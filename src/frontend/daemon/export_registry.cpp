@@ -305,6 +305,9 @@ Task<Status> ExportRegistry::close_frontends(Entry& entry) {
   if (const std::shared_ptr<Export>& exported = entry.exported) {
     nbd_connections_.close_connections(*exported);
     nvme_server_.get_connections().close_connections(*exported);
+    // F5: until its failure is saved, the export resumes after a crash, and needs its records.
+    if (exported->get_write_table().has_abandoned_entries() && !(co_await save_state_in_batch()).is_ok())
+      co_return status;
     remove_unreachable_writes(entry.record, *exported);
     if (!exported->get_write_table().has_abandoned_entries()) {
       platform_.remove_write_records(entry.record);
@@ -539,6 +542,7 @@ Task<Status> ExportRegistry::resume_attachment(Entry& entry) {
   }
   if (!attachment.is_ok()) co_return attachment.get_status();
   // Until its id is saved, a later process gets the same attachment, so this one must not use it (F3).
+  // During the save, the export also drops the writes of exited clients, before a session can adopt them.
   for (bool is_first_attempt = true;; is_first_attempt = false) {
     Status status = entry.exported == nullptr ? create_export(entry, *attachment, false) : Status();
     if (status.is_ok()) status = co_await save_state_in_batch();

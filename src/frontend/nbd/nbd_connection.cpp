@@ -118,6 +118,10 @@ size_t NbdConnection::handle_message(ByteSpan bytes) {
   return client_flags_ ? handle_option(bytes) : handle_client_flags(bytes);
 }
 
+bool NbdConnection::starts_with_disconnect(ByteSpan bytes) const {
+  return bytes.size() >= sizeof(nbd::Request) && load_object<nbd::Request>(bytes).command == nbd::kDisconnect;
+}
+
 // F3: the client may resend a write that has landed, over another node's later one.
 void NbdConnection::handle_drain_timeout() {
   if (has_written_ && export_->is_shared()) {

@@ -39,6 +39,7 @@ class NbdConnection final : public Connection {
 
  private:
   size_t handle_message(ByteSpan bytes) override;
+  bool starts_with_disconnect(ByteSpan bytes) const override;
   void handle_drain_timeout() override;
   void handle_close() override;
   void record_unread_input(ExportRequest& request, size_t unread_bytes) override;

@@ -1,4 +1,4 @@
-// What the daemon saves while it resumes many exports.
+// What the daemon saves while it resumes or detaches exports.
 #include "frontend/daemon/export_registry.h"
 #include "unit/client/client_fixture.h"
 
@@ -82,6 +82,7 @@ class ExportResumptionTest : public ClientTest, private DaemonPlatform {
 
   sim::Process& process_ = simulation_.add_process("node-1", Role::kClient);
   bool are_devices_lost_ = false;
+  bool is_save_failing_ = false;
   int save_count_ = 0;
   pb::DaemonState saved_state_;
   std::unique_ptr<ClientNode> node_;
@@ -97,6 +98,7 @@ class ExportResumptionTest : public ClientTest, private DaemonPlatform {
   }
 
   Status save_state(const pb::DaemonState& state) override {
+    if (is_save_failing_) return ErrorCode::kIoError;
     saved_state_ = state;
     ++save_count_;
     return {};
@@ -133,6 +135,27 @@ TEST_F(ExportResumptionTest, ExportsThatFailAfterACrashShareTheirSaves) {
   restart_registry(/*is_planned_restart=*/false);
   for (const pb::ExportRecord& record : saved_state_.exports()) EXPECT_NE(record.failure(), "");
   EXPECT_LT(save_count_, kExportCount / 2);
+}
+
+TEST_F(ExportResumptionTest, DetachKeepsTheWriteRecordsUntilTheFailureIsSaved) {
+  for (const int index : {0, 1}) {
+    is_save_failing_ = index == 1;
+    const std::string name = fmt::format("volume-{}", index);
+    const std::shared_ptr<Export> exported = registry_->get_nbd_exports().at(name);
+    WriteTable& writes = exported->get_write_table();
+    // No later export can get the resend of an NVMe host.
+    WriteTable::Entry& write = **writes.add_entry({.range = {0, kBlockSize},
+                                                   .kind = WriteRecord::Kind::kData,
+                                                   .protocol = WriteRecord::Protocol::kNvme});
+    write.end_sequence = 0;
+    writes.abandon_entry(write);
+    const PendingStatus& status = start_io(registry_->detach(name, /*force=*/true));
+    ASSERT_TRUE(simulation_.run_until([&] { return status || !writes.has_abandoned_entries(); }));
+    const auto record = std::ranges::find(saved_state_.exports(), name, &pb::ExportRecord::volume_name);
+    EXPECT_EQ(record->failure().empty(), is_save_failing_);
+    EXPECT_EQ(writes.has_abandoned_entries(), is_save_failing_);
+    wait_for(status);
+  }
 }
 
 TEST_F(ExportResumptionTest, IndexOfARecreatedDeviceIsSaved) {

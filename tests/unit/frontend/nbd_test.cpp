@@ -147,6 +147,20 @@ TEST_F(NbdTest, ClientWithATimeoutBelowOneTickGetsItsError) {
   EXPECT_EQ(result, nbd::kIoError);
 }
 
+TEST_F(NbdTest, OneShortAttemptDoesNotFailTheRequestAfterTheOutage) {
+  volume->latency = 1h;
+  for (const Duration duration : {5000ms, 5000ms, 2ms}) {
+    const auto client = connect();
+    std::optional<uint32_t> result;
+    TaskScope request(process);
+    request.spawn(store_value(client->read(0, block), result));
+    simulation.run_for(duration);
+  }
+  simulation.run_for(1s);
+  volume->latency = 100ms;
+  EXPECT_EQ(run(connect()->read(0, block)), nbd::kSuccess);
+}
+
 TEST_F(NbdTest, ResendsOfEqualRequestsCostAboutAsMuchAsThoseOfDistinctOnes) {
   const auto measure_cpu_time = [&](uint64_t stride_bytes) {
     CancelledRequests requests(process, *volume);

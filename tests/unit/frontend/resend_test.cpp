@@ -19,12 +19,14 @@ struct Client final : ExportSession::Transport {
   std::optional<size_t> get_undelivered_bytes() const override {
     return has_read_replies ? 0 : sent_bytes - read_bytes;
   }
+  bool has_client_hung_up() const override { return has_hung_up; }
   void check_access() override {}
   void close_if_lost() override {
     if (has_closed) session.abandon_writes();
   }
 
   bool has_closed = false;
+  bool has_hung_up = false;
   bool has_read_replies = false;
   uint64_t sent_bytes = 0;
   uint64_t read_bytes = 0;
@@ -529,6 +531,23 @@ using KnownIssueOfComparisonQueue = ComparisonQueueTest;
 TEST_F(KnownIssueOfComparisonQueue, EndsWithinTheTimeout) {
   const Duration duration = measure_resends();
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(duration, 10s), "duration");
+}
+
+TEST_F(ResendTest, WriteOfAClosedConnectionDoesNotReplaceThatOfAnEndedOne) {
+  for (const bool has_planned_restart : {false, true}) {
+    reconnect();
+    EXPECT_EQ(write_bytes(*second, new_block), ErrorCode::kOk);
+    second.reset();
+    if (has_planned_restart) {
+      first.reset();
+      replace_export(pb::ATTACHMENT_MODE_EXCLUSIVE);
+      first = std::make_unique<Client>(exports["volume"]);
+      first->session.restore_state({});
+    }
+    first->has_hung_up = true;
+    EXPECT_NE(write_bytes(*first, old_block), ErrorCode::kOk);
+    EXPECT_FALSE(contains_bytes(0, old_block));
+  }
 }
 
 TEST_F(ResendTest, CostOfAResendIsNotQuadraticInItsEqualOriginals) {
