@@ -80,7 +80,8 @@ std::optional<PeerKind> find_kind_by_name(int process_id) {
       {"qemu-io", PeerKind::kQemuClient},
 
       {"qemu-storage-daemon", PeerKind::kQemuServer},
-      {"socat", PeerKind::kProxy}};
+      {"socat", PeerKind::kProxy},
+      {"socat1", PeerKind::kProxy}};  // Since version 1.8, socat is a link to it.
   if (process_id == 0) return PeerKind::kUninspected;
   if (process_id == getpid()) return PeerKind::kLinux;  // The socket pair of an nbd-device.
   std::error_code error;

@@ -1,6 +1,8 @@
 """A resend through a relay whose connecting process has only the output to its client (rule F5)."""
 
+import errno
 import os
+import shutil
 import socket
 import subprocess
 import sys
@@ -103,3 +105,28 @@ def test_write_of_an_exited_client_with_an_output_pipe_can_be_repeated(cluster, 
     result = subprocess.run(command, cwd=Path(__file__).parent, stdin=subprocess.DEVNULL, capture_output=True)
     assert result.returncode == 0, result.stderr
     assert read_and_overwrite(server).write_bytes(OLD_BLOCK) == 0
+
+
+@pytest.mark.parametrize("program_name", ["socat", "socat1"])
+def test_resend_through_socat_without_a_listener_replaces_no_write(cluster, tmp_path, program_name):
+    """The executable of socat 1.8 is named socat1."""
+    server = cluster.serve(cluster.create_volume("volume"))
+    program_path = shutil.copy(shutil.which("socat"), tmp_path / program_name)
+    processes = []
+
+    def connect_through_socat(connection, path):
+        client_end, socat_end = socket.socketpair()
+        with client_end, socat_end:
+            command = [program_path, "-", f"UNIX-CONNECT:{path}"]
+            processes.append(subprocess.Popen(command, stdin=socat_end, stdout=socat_end))
+            os.dup2(client_end.fileno(), connection.fileno(), inheritable=False)
+        connection.settimeout(connection.gettimeout())
+
+    client = PipelinedNbdClient(server.socket_path, connect=connect_through_socat)
+    client.send_write(OLD_BLOCK)
+    client.wait_for_unread_replies()
+    client.close()
+    processes[0].wait(30)
+    other_client = read_and_overwrite(server)
+    assert PipelinedNbdClient(server.socket_path).write_bytes(OLD_BLOCK) == errno.EIO
+    assert other_client.read_bytes() == NEW_BLOCK
