@@ -192,6 +192,7 @@ bool shares_socket_with_relay(int process_id, uint64_t tcp_inode) {
   for (const int other_id : other_ids) {
     if (other_id == process_id || getsid(other_id) != session_id) continue;
     const std::vector<OpenFile> other_files = list_open_files(other_id);
+    if (tcp_inode != 0 && contains_socket(other_files, tcp_inode)) return true;
     if (std::ranges::any_of(other_files, is_shared_socket))
       files.insert(files.end(), other_files.begin(), other_files.end());
     if (std::chrono::steady_clock::now() >= deadline) break;

@@ -29,7 +29,8 @@ std::set<uint64_t> list_socket_inodes(int process_id);
 // nothing if the process has exited or cannot be inspected.
 std::optional<std::vector<ProcessChannel>> list_channels(int process_id, uint64_t tcp_inode);
 // Whether another process of its getsid(2) session has both one of its sockets and a channel, and so can
-// send a client's requests on its connection. It searches for up to 500 ms.
+// send a client's requests on its connection. One that has the socket `tcp_inode` needs no channel, because
+// nothing tells which of them has connected. It searches for up to 500 ms.
 bool shares_socket_with_relay(int process_id, uint64_t tcp_inode);
 // Returns a process that has that socket, or 0.
 int find_socket_owner(uint64_t inode);

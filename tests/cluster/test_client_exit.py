@@ -7,13 +7,15 @@ import signal
 import socket
 import subprocess
 import sys
+import time
+from types import SimpleNamespace
 
 import pytest
 
-from frontend_support import Daemon
+from frontend_support import HOST_NQN, Daemon
 from harness.known_issue import expect_defect, known_issue
 from harness.machine import REPOSITORY_DIRECTORY, wait_until
-from nvme_queue_support import connect_queues, serve_nvme
+from nvme_queue_support import connect_queues, get_nvme_endpoint, serve_nvme
 from pipelined_nbd_support import NEW_BLOCK, OLD_BLOCK, PipelinedNbdClient, abandon_write
 from resend_support import kill_during_planned_restart, read_and_overwrite, wait_for_record_removal
 
@@ -198,6 +200,41 @@ def test_resend_of_a_child_replaces_no_write_after_the_exit_of_its_parent(cluste
     client = read_and_overwrite(daemon)
     parent.kill()
     client.write_bytes(OLD_BLOCK)  # The daemon cannot tell it from the child's resend.
+    data = client.read_bytes()
+    with expect_defect():
+        assert data == NEW_BLOCK
+
+
+# Not strict: the daemon takes the highest process id, which is the host's if the ids have wrapped around.
+@pytest.mark.parametrize(
+    "calls_setsid",
+    [False, pytest.param(True, marks=known_issue("a child in another session counts as the host", False))],
+)
+def test_exit_of_a_child_confirms_no_write_of_an_nvme_host(cluster, monkeypatch, calls_setsid):
+    monkeypatch.setattr("queues.HOST_NQN", HOST_NQN)
+    daemon = Daemon(cluster)
+    port, subsystem_nqn = get_nvme_endpoint(daemon.attach(cluster.create_volume("volume"), mode="shared"))
+    server = SimpleNamespace(port=port, subsystem_nqn=subsystem_nqn)
+    host = start_program(
+        cluster,
+        f"sys.modules['queues'].HOST_NQN = '{HOST_NQN}'",
+        f"queues = connect_queues(types.SimpleNamespace(**{vars(server)}))",
+        "queues[1].write(0, OLD_BLOCK)",
+        "if os.fork() != 0: os.wait(); time.sleep(600)",
+        f"if {calls_setsid}: os.setsid()",
+        "os.write(1, b'%d ' % os.getpid())",
+    )
+    child_id = int(host.stdout_path.read_text().split()[0])
+    try:
+        daemon.run("daemon", "restart")
+        time.sleep(1)  # The daemon identifies the host.
+        client = read_and_overwrite(daemon)
+    finally:
+        os.kill(child_id, signal.SIGKILL)
+    wait_until(lambda: not os.path.exists(f"/proc/{child_id}"), "the exit of the child")
+    # The host's next controller closes the previous one, and resends.
+    queues = connect_queues(server)
+    queues[1].write(0, OLD_BLOCK)
     data = client.read_bytes()
     with expect_defect():
         assert data == NEW_BLOCK
