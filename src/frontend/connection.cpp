@@ -93,7 +93,7 @@ void Connection::abort_input_if_access_was_lost(size_t presented_bytes) {
 
 size_t Connection::on_receive(ByteSpan bytes) {
   abort_input_if_access_was_lost(bytes.size());
-  backlog_.record_input(session_ ? session_->get_export().get_successful_write_count() : 0);
+  backlog_.record_input(bytes.size(), session_ ? session_->get_export().get_successful_write_count() : 0);
   if (peer_query_.is_pending() && !starts_with_disconnect(bytes)) pause_receiving();
   size_t offset = 0;
   while (!is_closed() && !is_paused_ && offset < bytes.size()) {

@@ -17,7 +17,10 @@ class InputBacklog {
   // Of the next request. It falls from decay_time_ on, because the volume may have returned.
   Duration get_wait_time() const {
     if (remaining_count_ == 0) return {};
-    return std::clamp<Duration>(wait_time_ - (environment_.get_time() - decay_time_), 0s, wait_time_);
+    const Duration wait_time =
+        std::clamp<Duration>(wait_time_ - (environment_.get_time() - decay_time_), 0s, wait_time_);
+    if (!may_be_new_input_) return wait_time;
+    return std::min<Duration>(wait_time, OperationGate::kRequestTimeout - kMinTimeoutOfNewInput);
   }
 
   void record_pause() {
@@ -35,9 +38,12 @@ class InputBacklog {
         std::clamp<Duration>(environment_.get_time() - pause_time_, 0s, OperationGate::kRequestTimeout);
   }
   void record_request() {
+    was_input_empty_ = false;
     if (is_expiring()) --remaining_count_;
   }
-  void record_input(uint64_t successful_write_count) {
+  // `input_bytes` includes the start of a message that was presented before.
+  void record_input(size_t input_bytes, uint64_t successful_write_count) {
+    may_be_new_input_ = was_input_empty_ && input_bytes < kLargeMessageBytes;
     if (remaining_count_ > 0 && successful_write_count != successful_write_count_)
       decay_time_ = std::min(decay_time_, environment_.get_time() - kMinTimeoutAfterSuccess);
     if (!end_timer_.is_armed()) return;
@@ -48,6 +54,7 @@ class InputBacklog {
   // A client that was blocked in the send of a large message needs a moment to send its next one.
   void record_empty_input(size_t last_message_bytes) {
     if (last_message_bytes < kLargeMessageBytes) remaining_count_ = 0;
+    was_input_empty_ = true;
     empty_input_time_ = environment_.get_time();
     environment_.arm_timer(end_timer_, empty_input_time_ + kMaxSendDelay);
   }
@@ -60,6 +67,8 @@ class InputBacklog {
   static constexpr Duration kDecayDelay = 1s;
   // The write that has succeeded may have gone to another group.
   static constexpr Duration kMinTimeoutAfterSuccess = 2s;
+  // A small request after an empty input may follow the last error, and the volume may have returned.
+  static constexpr Duration kMinTimeoutOfNewInput = 2s;
 
   Environment& environment_;
   TimePoint decay_time_;
@@ -69,6 +78,8 @@ class InputBacklog {
   Duration total_send_delay_{};
   Duration wait_time_{};
   size_t remaining_count_ = 0;
+  bool was_input_empty_ = false;  // Since the last request.
+  bool may_be_new_input_ = false;
   Callback end_callback_{[this] { remaining_count_ = 0; }};
   Timer end_timer_{end_callback_};
 };

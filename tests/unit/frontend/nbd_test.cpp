@@ -161,6 +161,22 @@ TEST_F(NbdTest, OneShortAttemptDoesNotFailTheRequestAfterTheOutage) {
   EXPECT_EQ(run(connect()->read(0, block)), nbd::kSuccess);
 }
 
+TEST_F(NbdTest, OnlyASmallRequestAfterABacklogGetsATimeoutOfItsOwn) {
+  constexpr size_t kLargeBytes = 2 << 20;
+  for (const size_t request_bytes : {size_t{kBlockSize}, kLargeBytes}) {
+    InputBacklog backlog(process);
+    backlog.record_pause();
+    simulation.run_for(OperationGate::kRequestTimeout);
+    backlog.record_timeout(Connection::kMaxRequestCount, 0);
+    backlog.record_empty_input(kLargeBytes);
+    simulation.run_for(50ms);
+    backlog.record_input(sizeof(nbd::Request), 0);
+    backlog.record_input(sizeof(nbd::Request) + request_bytes, 0);
+    EXPECT_EQ(OperationGate::kRequestTimeout - backlog.get_wait_time(),
+              request_bytes == kLargeBytes ? 0s : 2s);
+  }
+}
+
 TEST_F(NbdTest, ResendsOfEqualRequestsCostAboutAsMuchAsThoseOfDistinctOnes) {
   const auto measure_cpu_time = [&](uint64_t stride_bytes) {
     CancelledRequests requests(process, *volume);
