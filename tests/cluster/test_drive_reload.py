@@ -11,7 +11,8 @@ import pytest
 from drive_support import list_drive_states
 from harness.history import History
 from harness.known_issue import expect_defect, known_issue
-from harness.machine import wait_until
+from harness.machine import TWINBLOCK, wait_until
+from harness.releases import all_releases
 from operations_support import edit_config
 
 TARGET = "target-1"
@@ -149,3 +150,19 @@ def test_reload_keeps_a_drive_whose_path_became_a_link(start_cluster):
     drive_states = list_drive_states(cluster, TARGET)
     with expect_defect():
         assert drive_states == ["up", "up"]
+
+
+@all_releases
+def test_replacement_restarts_a_target_of_an_earlier_release_under_an_upgraded_manager(
+    stopped_cluster, release_directory
+):
+    cluster = stopped_cluster
+    cluster.binary_path = release_directory / "twinblock"
+    cluster.start(targets=3, drive_size="256M")
+    cluster.kill("manager-1")
+    cluster.binary_path = TWINBLOCK
+    cluster.start(only="manager-1")
+    wait_until(lambda: cluster.get_status()["shard_count"] == 3, "the registrations")
+    old_path, new_path = (cluster.get_drive_path(TARGET, number) for number in (1, 2))
+    cluster.run("drive", "replace", TARGET, old_path, new_path, size="256M", timeout=60)
+    assert list(list_drives(cluster)) == [new_path.name]

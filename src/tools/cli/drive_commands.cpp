@@ -5,6 +5,7 @@
 #include "base/file_descriptor.h"
 #include "base/files.h"
 #include "base/quoted_text.h"
+#include "base/version.h"
 #include "config/process_config.h"
 #include "config/toml_reader.h"
 #include "protocol/status_outage.h"
@@ -309,9 +310,9 @@ Status check_reloadable(AdminSession& session, const DriveOptions& options) {
 Status apply_drive_list(AdminSession& session, const DriveOptions& options) {
   const Result<pb::TargetStatus> target = fetch_target_status(session, options.target_name);
   if (!target.is_ok()) return target.get_status();
-  // Release 1.0.0 reports no version.
+  // SIGHUP ends a target of release 1.0.0. A manager of that release reports no version.
   if (!options.shell_command.empty() || target->version().empty() ||
-      parse_target_state(target->state()) == TargetState::kDown ||
+      target->version() == kUnreportedVersion || parse_target_state(target->state()) == TargetState::kDown ||
       parse_target_state(target->state()) == TargetState::kStopped)
     return restart_target(session, options);
   return reload_target(session, *target, options.reload_command);
