@@ -6,6 +6,7 @@ import sqlite3
 
 import pytest
 
+from harness.known_issue import expect_defect, known_issue
 from harness.machine import TWINBLOCK, wait_until
 from harness.releases import RELEASE_DIRECTORIES, all_releases
 from maintenance_support import get_config_path, terminate_targets
@@ -203,3 +204,29 @@ def test_target_of_the_first_release_does_not_lower_the_feature_level_in_a_recov
     outdated_target.kill()
     recover_after_refusal(cluster)
     assert cluster.get_status()["feature_level"] == 2
+
+
+@known_issue("the replicas of a group that a forced recovery has retired are never moved or deleted")
+def test_recovery_awaits_no_removed_target_after_a_forced_recovery_with_an_empty_group(start_cluster):
+    cluster = start_cluster(targets=5, groups_per_volume=1, drive_size="256M")
+    removed_id, *missed_ids = cluster.get_replica_targets(cluster.create_volume("data", "1M", copies=3))
+    cluster.run("volume", "delete", "data", yes=True)
+    kill_simultaneously(cluster, "manager-1", *missed_ids)
+    erase_metadata(cluster)
+    cluster.start(only="manager-1")
+    wait_for_running_targets(cluster, 3)
+    cluster.run("cluster", "recover-metadata", "--allow-missing-targets")
+    start_processes(cluster, *missed_ids)
+    wait_for_running_targets(cluster, 5)
+    cluster.run("cluster", "confirm-metadata")
+    for action in ("drain", "remove"):
+        cluster.run("target", action, removed_id)
+
+    cluster.kill("manager-1")
+    erase_metadata(cluster)
+    cluster.start(only="manager-1")
+    wait_for_running_targets(cluster, 4)
+    result = cluster.run("cluster", "recover-metadata", check=False)
+    with expect_defect():
+        assert removed_id not in result.stderr
+    assert result.returncode == 0
