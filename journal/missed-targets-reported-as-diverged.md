@@ -6,4 +6,11 @@ The status called them `drive_diverged`, and advised a format or a salvage. Comm
 
 **Cause**, from reading. Since commit 5722dc6, `detect_diverged_shard` sets an unlisted shard aside before its newer epochs mark the metadata as stale.
 
-**State.** Open, with no attempt and no test. That commit stays, because without it the leader deletes newer replicas with no command.
+**Fix.** A shard that proves the metadata stale is [exempt](recovery-by-an-earlier-release.md). A second tester confirmed that on real processes.
+
+**A remaining case**, from that tester. A shard with two drives proved nothing stale: the metadata listed the drive with the only complete copy, and the
+other drive had it set aside. `volume salvage` was accepted while that target was connected, and lost 114 of 1,024 blocks.
+A salvage now needs `--assume-lost` for a complete copy on a target with a diverged shard. Once the diverged drive is taken out, as the status advises,
+all blocks return. Using such a shard was rejected, because the leader would delete the replicas of its unlisted drive.
+
+**Test.** `RestoredMetadataTest.SalvageAwaitsTheCompleteCopyOnADivergedShard`.

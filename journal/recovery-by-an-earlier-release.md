@@ -11,7 +11,7 @@ the metadata was recovered and does not list it, and its epoch may be in a margi
 
 **Regression.** A tester, which is a model, found on real processes that this rule also set aside the only copies of groups that a forced recovery by
 release 1.0.0 had missed. The status advised a salvage, which lost them. A shard that proves the metadata stale is now exempt, so a second recovery
-uses it. That recovery can still delete its replicas that are within the margin.
+uses it. That recovery could [delete its newer replicas](second-recovery-deleted-newer-replicas.md).
 
 **Limits.** The restored site still serves its old data. A drive that the metadata lists is not covered: a recovery can miss it only with
 `--allow-missing-targets`, which gives it up, and it may hold the last copy of another group.

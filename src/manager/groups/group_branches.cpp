@@ -79,6 +79,10 @@ bool may_have_used_unlisted_margin(const pb::GroupRecord& record, const pb::Grou
   });
 }
 
+bool may_have_written_in_unlisted_margin(const pb::GroupRecord& record, const pb::GroupRecord& other) {
+  return may_have_used_unlisted_margin(record, other) && !may_be_harmless(record, pb::EpochGap(), other);
+}
+
 void add_branches(ClusterState& state, const Group& group, pb::GroupRecord& next) {
   const pb::GroupRecord& active = group.get_active();
   auto& branches = *next.mutable_branches() = active.branches();

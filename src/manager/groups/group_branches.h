@@ -22,6 +22,10 @@ bool may_have_used_dropped_gap(const pb::GroupRecord& record, const pb::GroupRec
 // without the recovered epochs, or not at all. The record of a former replica can have the same epoch.
 bool may_have_used_unlisted_margin(const pb::GroupRecord& record, const pb::GroupRecord& other);
 
+// Whether, in addition, `other` has two replicas and none of them is in `record`. It may then have later
+// writes even if no drive was restored.
+bool may_have_written_in_unlisted_margin(const pb::GroupRecord& record, const pb::GroupRecord& other);
+
 // Gives `next` the branches and skipped epochs of the active record, and the new ones that are due.
 void add_branches(ClusterState& state, const Group& group, pb::GroupRecord& next);
 

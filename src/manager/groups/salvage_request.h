@@ -2,6 +2,8 @@
 // only with the sources that were checked when it was requested.
 #pragma once
 
+#include <set>
+#include <string>
 #include <vector>
 
 #include "manager/state/cluster_state.h"
@@ -9,8 +11,10 @@
 namespace twinblock::manager {
 
 // The unreachable drives that may prove blocks. The command itself states that the last complete copy is
-// lost, so that is listed only if something indicates that it will return.
-std::vector<const Drive*> list_absent_sources(const Group& group);
+// lost, so that is listed only if something indicates that it will return, or its target is among
+// `connected_target_names`.
+std::vector<const Drive*> list_absent_sources(const Group& group,
+                                              const std::set<std::string>& connected_target_names = {});
 
 void request_salvage(ClusterState& state, Group& group);
 // Call before each reconciliation. Drops a request if a source has left, restarted or returned since.

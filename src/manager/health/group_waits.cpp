@@ -115,12 +115,16 @@ pb::Problem describe_wait(pb::WaitCause cause, std::span<const Group* const> gro
   return problem;
 }
 
-Status check_salvage(std::span<Group* const> groups, const std::set<std::string>& assumed_lost) {
+Status check_salvage(const ClusterState& state, std::span<Group* const> groups,
+                     const std::set<std::string>& assumed_lost) {
+  // The other drives of a diverged shard are only set aside with it.
+  std::set<std::string> diverged_target_names;
+  for (const auto& [id, shard] : state.diverged_shards) diverged_target_names.insert(shard.target_name);
   std::set<std::string> sources;
   for (const Group* group : groups) {
     const bool is_merge_waiting = group->get_active().phase() == pb::GROUP_PHASE_MERGING &&
                                   get_wait_cause(*group) == pb::WAIT_CAUSE_NO_SPACE;
-    for (const Drive* drive : list_absent_sources(*group)) {
+    for (const Drive* drive : list_absent_sources(*group, diverged_target_names)) {
       if (!assumed_lost.contains(drive->get_uuid()) && !assumed_lost.contains(drive->target->get_name()))
         sources.insert(describe_source(*drive));
     }

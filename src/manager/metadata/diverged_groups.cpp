@@ -39,21 +39,48 @@ std::set<std::string> list_excluded_drives(const pb::GroupRecord& record,
   return drives;
 }
 
+std::set<std::string> list_unlisted_drives(const ReportedRecord& report,
+                                           const std::vector<ReportedRecord>& reports,
+                                           bool (*may_be_newer)(const pb::GroupRecord&,
+                                                                const pb::GroupRecord&)) {
+  std::set<std::string> drives;
+  for (const ReportedRecord& other : reports) {
+    if (may_be_newer(*report.record, *other.record) &&
+        !report.listed_checksums->contains(other.drive_checksum))
+      drives.insert(describe_drive(other));
+  }
+  return drives;
+}
+
 // M2. A drive that the target of a record does not list may have been added after a restored backup.
 Status check_dropped_gaps(const std::vector<ReportedRecord>& reports) {
   for (const ReportedRecord& report : reports) {
-    std::set<std::string> drives;
-    for (const ReportedRecord& other : reports) {
-      if (may_have_used_dropped_gap(*report.record, *other.record) &&
-          !report.listed_checksums->contains(other.drive_checksum))
-        drives.insert(describe_drive(other));
-    }
+    const std::set<std::string> drives = list_unlisted_drives(report, reports, may_have_used_dropped_gap);
     if (drives.empty()) continue;
     return make_error(ErrorCode::kBusy,
                       "group {} has served for many reboots without drives that have later writes if it was "
                       "restored from a backup; take out or format ({}), or to keep their data instead, the "
                       "group's other drives",
                       report.record->group_id(), fmt::join(drives, ", "));
+  }
+  return {};
+}
+
+Status check_unlisted_margins(const std::vector<ReportedRecord>& reports,
+                              const std::set<uint32_t>& old_checksums) {
+  for (ReportedRecord report : reports) {
+    // Feature level 1 has no target lists, so only the old metadata can list the drives.
+    if (report.listed_checksums->empty()) report.listed_checksums = &old_checksums;
+    if (report.listed_checksums->empty()) continue;
+    const std::set<std::string> drives =
+        list_unlisted_drives(report, reports, may_have_written_in_unlisted_margin);
+    if (drives.empty()) continue;
+    return make_error(
+        ErrorCode::kBusy,
+        "group {} may have later writes on drives that a recovery by an earlier release has missed ({}); "
+        "to keep those writes, take out the group's other drives before you pass --allow-missing-targets; "
+        "with both sets present, that option deletes the missed replicas of all such groups",
+        report.record->group_id(), fmt::join(drives, ", "));
   }
   return {};
 }
@@ -93,7 +120,9 @@ Status check_group(const std::vector<ReportedRecord>& reports) {
 
 }  // namespace
 
-Status check_for_diverged_groups(const ShardInventories& shards) {
+Status check_for_diverged_groups(const ShardInventories& shards,
+                                 const std::vector<pb::StoredDrive>& old_drives,
+                                 bool allows_missing_targets) {
   std::map<uint32_t, std::vector<ReportedRecord>> reports;          // By group id.
   std::map<std::string_view, std::set<uint32_t>> listed_checksums;  // By target name.
   for (const auto& [id, shard] : shards) {
@@ -108,7 +137,13 @@ Status check_for_diverged_groups(const ShardInventories& shards) {
              compute_drive_checksum(drive.report().drive_uuid()), &checksums});
     }
   }
-  for (const auto& [group_id, group_reports] : reports) TWINBLOCK_RETURN_IF_ERROR(check_group(group_reports));
+  std::set<uint32_t> old_checksums;
+  for (const pb::StoredDrive& drive : old_drives) old_checksums.insert(compute_drive_checksum(drive.uuid()));
+  for (const auto& [group_id, group_reports] : reports) {
+    TWINBLOCK_RETURN_IF_ERROR(check_group(group_reports));
+    if (!allows_missing_targets)
+      TWINBLOCK_RETURN_IF_ERROR(check_unlisted_margins(group_reports, old_checksums));
+  }
   return {};
 }
 

@@ -6,6 +6,8 @@
 namespace twinblock::manager {
 
 // Fails if a group has two records of which neither descends from the other.
-Status check_for_diverged_groups(const ShardInventories& shards);
+// `allows_missing_targets` gives up the replicas that a recovery by an earlier release may have missed.
+Status check_for_diverged_groups(const ShardInventories& shards,
+                                 const std::vector<pb::StoredDrive>& old_drives, bool allows_missing_targets);
 
 }  // namespace twinblock::manager

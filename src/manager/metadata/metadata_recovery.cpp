@@ -80,13 +80,13 @@ class MetadataRecovery final : public TermHandler {
       const RecoveryEvidence evidence(shards_);
       RecoveredMetadata metadata = build_metadata(shards_, attached_volumes_, evidence, cluster_, old_keys_,
                                                   context_.environment.get_random());
+      const bool allows_missing_targets = request.recover_metadata().allow_missing_targets();
       Status status = check_credentials(peer, evidence);
       if (status.is_ok()) status = evidence.check_single_history();
-      if (status.is_ok()) status = check_for_diverged_groups(shards_);
+      if (status.is_ok()) status = check_for_diverged_groups(shards_, old_drives_, allows_missing_targets);
       if (status.is_ok()) status = evidence.check_target_releases();
       if (status.is_ok()) status = build_target_set().check_request(request);
-      if (status.is_ok() && !request.recover_metadata().allow_missing_targets())
-        status = check_completeness(evidence, metadata);
+      if (status.is_ok() && !allows_missing_targets) status = check_completeness(evidence, metadata);
       if (!status.is_ok()) {
         callback(make_error_reply(status));
         continue;

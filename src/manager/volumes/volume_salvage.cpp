@@ -70,7 +70,7 @@ Status start_salvage(ClusterState& state, const pb::SalvageVolume& request,
   if (groups.empty()) return {};
   if (state.placeable_drives.empty()) return {ErrorCode::kUnavailable, "salvage needs a target that is up"};
   TWINBLOCK_RETURN_IF_ERROR(
-      check_salvage(groups, {request.assumed_lost().begin(), request.assumed_lost().end()}));
+      check_salvage(state, groups, {request.assumed_lost().begin(), request.assumed_lost().end()}));
   TWINBLOCK_RETURN_IF_ERROR(check_target_releases(state, groups));
   spdlog::warn("salvaging {} groups of volume {}", groups.size(), request.name());
   for (Group* group : groups) {

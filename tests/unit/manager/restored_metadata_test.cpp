@@ -337,6 +337,81 @@ TEST(UnlistedMarginTest, OnlyEpochsThatAnEarlierReleaseMayHaveSkippedCount) {
   EXPECT_FALSE(may_be_in_margin(prefix + "recovered_epochs { last_reported_epoch: 5 } }", 5));
 }
 
+// An earlier release has recovered the group on `first` and `second`, and has missed two other targets.
+class MissedMarginTest : public QuorumTest {
+ protected:
+  void return_missed_targets(bool shares_replica, bool has_target_lists = true) {
+    start(2);
+    simulation.run_for(5s);
+    crash_manager(0);
+    pb::GroupRecord record = first->drives[0].replicas.begin()->second.active_record();
+    record.clear_first_listed_branch_epoch();
+    const auto restart_with_record = [&](StubTarget& target) {
+      pb::ReplicaReport& replica = target.drives[0].replicas[record.group_id()];
+      replica.set_group_id(record.group_id());
+      replica.set_installed_epoch(record.epoch());
+      *replica.mutable_active_record() = record;
+      target.crash();
+      target.start();
+    };
+    record.set_epoch(kMinEpochMargin + 5);
+    for (StubTarget* target : {first, second}) restart_with_record(*target);
+    record.set_epoch(5);
+    std::vector<StubTarget*> missed_targets{&add_target()};
+    if (!shares_replica) missed_targets.push_back(&add_target());
+    for (int index = 0; index < std::ssize(missed_targets); ++index) {
+      record.mutable_replicas(index)->set_drive_uuid(missed_targets[index]->drives[0].uuid);
+      record.mutable_replicas(index)->set_target_name(missed_targets[index]->name);
+    }
+    for (StubTarget* target : missed_targets) restart_with_record(*target);
+    if (has_target_lists) {
+      metadata.content.clear();
+    } else {
+      for (StubTarget& target : targets) target.target_list.Clear();
+    }
+    start_manager_process(0);
+    simulation.run_for(10s);
+  }
+};
+
+TEST_F(MissedMarginTest, RecoveryDeletesReplicasThatMayBeNewerOnlyIfForced) {
+  return_missed_targets(false);
+  EXPECT_THAT(run_admin("recover_metadata {}").get_status().get_message(),
+              testing::AllOf(HasSubstr("may have later writes"), HasSubstr(targets.back().name)));
+  expect_admin("recover_metadata { allow_missing_targets: true }");
+}
+
+TEST_F(MissedMarginTest, StaleMetadataReplacesTheTargetLists) {
+  return_missed_targets(false, false);
+  EXPECT_THAT(run_admin("recover_metadata {}").get_status().get_message(),
+              HasSubstr("may have later writes"));
+}
+
+TEST_F(MissedMarginTest, FormerReplicaOfACurrentMirrorDoesNotStopTheRecovery) {
+  return_missed_targets(true);
+  expect_admin("recover_metadata {}");
+}
+
+TEST_F(RestoredMetadataTest, SalvageAwaitsTheCompleteCopyOnADivergedShard) {
+  start(5);
+  second->crash();
+  simulation.run_for(10s);
+  first->crash();
+  simulation.run_for(10s);
+  StubDrive diverged_drive = first->drives[0];
+  diverged_drive.uuid = "diverged";
+  pb::GroupRecord& record = *diverged_drive.replicas.begin()->second.mutable_active_record();
+  record.set_epoch(record.epoch() + kMinEpochMargin);
+  record.add_branches()->set_epoch(record.epoch());
+  first->drives.push_back(diverged_drive);
+  first->start();
+  simulation.run_for(10s);
+  ASSERT_THAT(get_status().DebugString(), HasSubstr("PROBLEM_CAUSE_DRIVE_DIVERGED"));
+  const std::string command = fmt::format("salvage_volume {{ name: 'v' assumed_lost: '{}' }}", second->name);
+  EXPECT_THAT(run_admin(command).get_status().get_message(),
+              testing::AllOf(HasSubstr("--assume-lost"), HasSubstr(first->name)));
+}
+
 using KnownIssueOfRepeatedRecovery = QuorumTest;
 
 // No drive has seen an earlier recovery, so only the random margin tells their epochs apart.
