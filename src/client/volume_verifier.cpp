@@ -8,7 +8,6 @@
 #include <set>
 
 #include "client/replica_views.h"
-#include "protocol/lost_range_list.h"
 
 namespace twinblock {
 namespace {
@@ -95,6 +94,7 @@ class VolumeVerifier {
         copy_count_(topology.volume().volume().copy_count()),
         remaining_ranges_(layout_.locate_segment_ranges(0, block_count_)),
         on_progress_(std::move(on_progress)) {
+    report_.lost_blocks = LostBlockSet(layout_);
     for (const pb::GroupRecord& record : topology.groups()) mirror.update_group(record);
   }
 
@@ -105,7 +105,6 @@ class VolumeVerifier {
     TWINBLOCK_CO_RETURN_IF_ERROR(failure_);
     std::ranges::sort(report_.differences, {}, &VolumeDifference::offset_bytes);
     report_.incomplete_group_count = incomplete_groups_.size();
-    report_.lost_ranges = lost_ranges_.take_ranges();
     co_return std::move(report_);
   }
 
@@ -146,7 +145,7 @@ class VolumeVerifier {
       if (part.has_data) report_.compared_block_count += blocks.block_count;
       if (is_lost(snapshot, scanner) || part.highest.has_flag(kRunDamaged)) {
         report_.lost_block_count += blocks.block_count;
-        lost_ranges_.add_blocks(blocks, layout_, block_count_);
+        report_.lost_blocks.add_blocks(blocks);
       }
       if (!part.is_identical && copies != complete_copies) {
         incomplete_groups_.insert(range.segment.group_id);
@@ -215,7 +214,6 @@ class VolumeVerifier {
   uint64_t verified_block_count_ = 0;
   std::vector<BlockRange> remaining_ranges_;
   std::function<void(double)> on_progress_;
-  LostRangeList lost_ranges_{layout_.get_group_ids().size()};
   std::set<GroupId> incomplete_groups_;
   VerificationReport report_;
   Status failure_;

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/status.h"
+#include "client/lost_block_set.h"
 #include "client/mirror_client.h"
 #include "protocol/admin.pb.h"
 
@@ -26,7 +27,7 @@ struct VerificationReport {
   uint64_t differing_block_count = 0;   // Among in_sync copies. Includes blocks that are damaged or suspect.
   uint64_t lost_block_count = 0;        // Marked as lost on an in_sync copy (R5).
   uint64_t incomplete_group_count = 0;  // Groups in which a copy is missing, or is syncing and lacks blocks.
-  std::vector<pb::LostRange> lost_ranges;
+  LostBlockSet lost_blocks;
   std::vector<VolumeDifference> differences;
 };
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <span>
 #include <vector>
 
 #include "protocol/topology.pb.h"
@@ -8,7 +9,8 @@
 
 namespace twinblock {
 
-// For each group. Beyond this, one range for each volume covers all of its further lost blocks.
+// For each group. Beyond this, one range for each volume covers all of its further lost blocks, and has
+// may_include_intact_blocks unless they are contiguous.
 constexpr size_t kMaxLostRangeCount = 65536;
 
 // Converts lost blocks (R5) to byte ranges of their volumes. Segments interleave in a volume, so the ranges
@@ -27,6 +29,7 @@ class LostRangeList {
     VolumeId volume_id{};
     uint64_t first_block = 0;
     uint64_t end_block = 0;
+    uint64_t lost_block_count = 0;
     auto operator<=>(const VolumeRange&) const = default;
   };
 
@@ -36,5 +39,8 @@ class LostRangeList {
   std::vector<VolumeRange> ranges_;
   std::map<VolumeId, VolumeRange> covering_ranges_;
 };
+
+// Marks the ranges that may be covering ranges, if `group_ranges` is from a release that marks none.
+void mark_covering_ranges(std::span<pb::LostRange> group_ranges);
 
 }  // namespace twinblock

@@ -1,6 +1,7 @@
 #include "protocol/volume_layout.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/check.h"
 
@@ -87,6 +88,15 @@ uint64_t VolumeLayout::get_volume_block(const SegmentId& segment, uint32_t segme
   const uint64_t column_block = index / column_count * kMaxSegmentBlockCount + segment_block;
   const uint64_t unit = column_block / kStripeUnitBlockCount * column_count + index % column_count;
   return extent.first_block + unit * kStripeUnitBlockCount + column_block % kStripeUnitBlockCount;
+}
+
+BlockRange VolumeLayout::truncate_range(BlockRange range, uint64_t volume_block_count) const {
+  const auto offsets = std::views::iota(uint32_t{0}, range.block_count);
+  const auto end = std::ranges::partition_point(offsets, [&](uint32_t offset) {
+    return get_volume_block(range.segment, range.first_block + offset) < volume_block_count;
+  });
+  range.block_count = static_cast<uint32_t>(end - offsets.begin());
+  return range;
 }
 
 std::optional<BlockRange> VolumeLayout::find_segment(const SegmentId& segment) const {

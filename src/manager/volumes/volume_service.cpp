@@ -8,6 +8,7 @@
 #include "manager/volumes/volume_deletions.h"
 #include "manager/volumes/volume_salvage.h"
 #include "protocol/labels.h"
+#include "protocol/lost_range_list.h"
 #include "protocol/names.h"
 #include "protocol/uuid.h"
 
@@ -92,6 +93,32 @@ pb::AdminReply make_reply(const Volume& volume, std::string message = {}) {
   for (const Group* group : volume.groups) *reply.add_groups() = group->get_active();
   reply.set_message(std::move(message));
   return reply;
+}
+
+void add_lost_ranges(const std::vector<Group*>& salvaged_groups, pb::AdminReply& reply) {
+  uint64_t lost_bytes = 0;
+  bool has_covering_range = false;
+  bool is_count_exact = true;
+  for (const Group* group : salvaged_groups) {
+    std::vector<pb::LostRange> ranges = group->lost_ranges;
+    mark_covering_ranges(ranges);
+    for (pb::LostRange& range : ranges) {
+      const bool is_covering = range.may_include_intact_blocks();
+      lost_bytes += is_covering ? range.lost_bytes() : range.size_bytes();
+      has_covering_range |= is_covering;
+      is_count_exact &= !is_covering || range.has_lost_bytes();
+      *reply.add_lost_ranges() = std::move(range);
+    }
+  }
+  reply.set_message(
+      fmt::format("salvaged {} groups; {}{} bytes could not be proved current, and reading them fails "
+                  "until they are overwritten",
+                  salvaged_groups.size(), is_count_exact ? "" : "at least ", lost_bytes));
+  if (has_covering_range) {
+    *reply.mutable_message() +=
+        "; there are too many ranges for an exact list, so discard or restore only those that "
+        "`twinblock volume verify NAME` lists";
+  }
 }
 
 // Names the volumes with lost blocks that the ranges of `listed_groups` omit, so that the list never seems
@@ -423,17 +450,7 @@ Task<Result<pb::AdminReply>> VolumeService::salvage_volume(pb::SalvageVolume req
     co_return reply;
   }
   pb::AdminReply reply = make_reply(*volume);
-  uint64_t lost_bytes = 0;
-  for (const Group* group : groups) {
-    for (const pb::LostRange& range : group->lost_ranges) {
-      *reply.add_lost_ranges() = range;
-      lost_bytes += range.size_bytes();
-    }
-  }
-  reply.set_message(
-      fmt::format("salvaged {} groups; {} bytes could not be proved current, and reading them fails "
-                  "until they are overwritten",
-                  groups.size(), lost_bytes));
+  add_lost_ranges(groups, reply);
   add_unlisted_volumes(*volume, groups, reply);
   co_return reply;
 }

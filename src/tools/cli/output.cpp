@@ -30,6 +30,10 @@ void print_line(const std::string& line) {
   if (std::puts(line.c_str()) == EOF) output_error_number = errno;
 }
 
+void print_text(const std::string& text) {
+  if (std::fputs(text.c_str(), stdout) == EOF) output_error_number = errno;
+}
+
 bool flush_standard_output() {
   if (std::fflush(stdout) != 0) output_error_number = errno;
   return std::ferror(stdout) == 0;

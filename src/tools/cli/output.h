@@ -11,6 +11,8 @@ namespace twinblock {
 
 // Unlike fmt::print, this does not throw if stdout fails.
 void print_line(const std::string& line);
+// The same without a line end.
+void print_text(const std::string& text);
 // Returns false if any write to stdout has failed.
 bool flush_standard_output();
 // Flushes stdout, and fails if output was lost. A reader that has exited, such as `head`, is no error.

@@ -82,9 +82,11 @@ void print_salvage_result(const pb::AdminReply& reply) {
   print_table({{reply.message()}});
   if (reply.lost_ranges().empty()) return;
   std::vector<std::vector<std::string>> rows = {{"VOLUME ID", "OFFSET", "BYTES"}};
-  for (const pb::LostRange& range : reply.lost_ranges())
+  for (const pb::LostRange& range : reply.lost_ranges()) {
     rows.push_back({std::to_string(range.volume_id()), std::to_string(range.offset_bytes()),
                     std::to_string(range.size_bytes())});
+    if (range.may_include_intact_blocks()) rows.back().emplace_back("may include intact blocks");
+  }
   print_table(rows);
 }
 

@@ -6,6 +6,31 @@
 namespace twinblock {
 namespace {
 
+// The lost ranges are streamed, because a large volume can have tens of millions.
+void print_json_report(const VerificationReport& report, const nlohmann::ordered_json& differences) {
+  print_text(fmt::format(
+      R"({{"identical":{},"compared_block_count":{},"differing_block_count":{},"lost_block_count":{},)"
+      R"("incomplete_group_count":{},"lost_ranges":[)",
+      report.are_copies_identical(), report.compared_block_count, report.differing_block_count,
+      report.lost_block_count, report.incomplete_group_count));
+  std::string_view separator;
+  report.lost_blocks.visit_ranges([&](uint64_t offset_bytes, uint64_t size_bytes) {
+    print_text(fmt::format(R"({}{{"offset_bytes":{},"size_bytes":{}}})", std::exchange(separator, ","),
+                           offset_bytes, size_bytes));
+  });
+  print_line(fmt::format(R"(],"differences":{}}})",
+                         differences.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace)));
+  flush_standard_output();
+}
+
+void print_lost_table(const LostBlockSet& lost_blocks) {
+  const auto print_row = [](const auto& offset, const auto& size) {
+    print_line(fmt::format("{:<15}  {}", offset, size));
+  };
+  print_row("LOST OFFSET", "BYTES");
+  lost_blocks.visit_ranges(print_row);
+}
+
 void print_report(const VerificationReport& report, const GlobalOptions& global) {
   nlohmann::ordered_json differences = nlohmann::ordered_json::array();
   std::vector<std::vector<std::string>> rows = {{"OFFSET", "BLOCKS", "COPIES"}};
@@ -14,23 +39,9 @@ void print_report(const VerificationReport& report, const GlobalOptions& global)
         {{"offset_bytes", offset_bytes}, {"block_count", block_count}, {"description", description}});
     rows.push_back({std::to_string(offset_bytes), std::to_string(block_count), description});
   }
-  if (global.is_json) {
-    nlohmann::ordered_json lost_ranges = nlohmann::ordered_json::array();
-    for (const pb::LostRange& range : report.lost_ranges)
-      lost_ranges.push_back({{"offset_bytes", range.offset_bytes()}, {"size_bytes", range.size_bytes()}});
-    return print_json({{"identical", report.are_copies_identical()},
-                       {"compared_block_count", report.compared_block_count},
-                       {"differing_block_count", report.differing_block_count},
-                       {"lost_block_count", report.lost_block_count},
-                       {"incomplete_group_count", report.incomplete_group_count},
-                       {"lost_ranges", lost_ranges},
-                       {"differences", differences}});
-  }
+  if (global.is_json) return print_json_report(report, differences);
   if (!differences.empty()) print_table(rows);
-  std::vector<std::vector<std::string>> lost_rows = {{"LOST OFFSET", "BYTES"}};
-  for (const pb::LostRange& range : report.lost_ranges)
-    lost_rows.push_back({std::to_string(range.offset_bytes()), std::to_string(range.size_bytes())});
-  if (!report.lost_ranges.empty()) print_table(lost_rows);
+  if (report.lost_block_count > 0) print_lost_table(report.lost_blocks);
   print_message(global, fmt::format("{} blocks compared, {} differ, {} lost", report.compared_block_count,
                                     report.differing_block_count, report.lost_block_count));
 }
