@@ -42,12 +42,14 @@ class MemoryAttachment final : public Attachment {
   void abort_io() override { is_fenced_ = true; }
 
   Task<Status> read(uint64_t offset_bytes, MutableByteSpan data) override {
+    if (offset_bytes >= available_bytes) co_return co_await wait_for_timeout();
     co_await sleep_for(environment_, latency);
     std::ranges::copy(get_range(offset_bytes, data.size()), data.begin());
     co_return {};
   }
   Task<Status> write(uint64_t offset_bytes, ByteSpan data, WriteOptions options) override {
     if (!options.approve_transmission()) co_return ErrorCode::kUnavailable;
+    if (offset_bytes >= available_bytes) co_return co_await wait_for_timeout();
     const Buffer copy(data);
     ++started_write_count;
     co_await sleep_for(environment_, latency);
@@ -82,6 +84,7 @@ class MemoryAttachment final : public Attachment {
 
   std::vector<std::byte> content;
   Duration latency = 100us;
+  uint64_t available_bytes = UINT64_MAX;  // A read or write that starts at or beyond it times out.
   TimePoint manager_return_time = TimePoint::min();
   size_t started_write_count = 0;
   uint32_t access_generation = 0;
@@ -89,6 +92,10 @@ class MemoryAttachment final : public Attachment {
   pb::ReservationRequest last_reservation_request;
 
  private:
+  Task<Status> wait_for_timeout() {
+    co_await sleep_for(environment_, 10s);
+    co_return ErrorCode::kTimeout;
+  }
   MutableByteSpan get_range(uint64_t offset_bytes, uint64_t size_bytes) {
     TWINBLOCK_CHECK(size_bytes > 0 && (offset_bytes | size_bytes) % kSectorSize == 0);
     TWINBLOCK_CHECK(offset_bytes <= content.size() && size_bytes <= content.size() - offset_bytes);
