@@ -18,3 +18,6 @@ dead, unused target would no longer end, and `cluster_stopped` hides that proble
 
 **Tests.** In `tests/cluster/test_needed_drives.py`: `test_manager_on_an_unverified_backup_confirms_no_drain_and_unlists_no_drive`, and for the
 rejected fix `test_drain_of_an_unused_target_ends_during_an_outage_with_verified_metadata`.
+
+**Regression.** A second tester found that a manager of release 1.0.0 lacks the query's `limit`, so `drive remove` failed during every outage.
+That release verifies no metadata, so its status is now used as it is. Test: `test_drive_is_looked_up_during_an_outage_under_an_earlier_release`.

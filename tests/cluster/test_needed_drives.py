@@ -6,6 +6,7 @@ import pytest
 
 from drive_support import find_offset, flip_bit
 from harness.machine import TWINBLOCK, wait_until
+from harness.releases import all_releases
 from maintenance_support import (
     VOLUME_BYTES,
     block_copies,
@@ -197,3 +198,16 @@ def test_drain_of_an_unused_target_ends_during_an_outage_with_verified_metadata(
     kill_simultaneously(cluster, *(set(cluster.list_process_ids("target")) - {unused_id}))
     wait_for_problem(cluster, cause="no_quorum")
     assert "is drained" in cluster.run("target", "drain", unused_id, timeout=60).stdout
+
+
+@all_releases
+def test_drive_is_looked_up_during_an_outage_under_an_earlier_release(stopped_cluster, release_directory):
+    cluster = stopped_cluster
+    cluster.binary_path = release_directory / "twinblock"
+    cluster.start(targets=5, groups_per_volume=1, drive_size="256M")
+    replica_ids = cluster.get_replica_targets(cluster.create_volume("data", VOLUME_BYTES))
+    cluster.binary_path = TWINBLOCK
+    kill_simultaneously(cluster, *replica_ids)
+    wait_until(lambda: cluster.get_status()["health"] == "unavailable", "the outage")
+    result = cluster.run("drive", "remove", "target-1", "absent.img", check=False)
+    assert_refused(result, "has 0 drives that match")

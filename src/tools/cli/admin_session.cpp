@@ -87,7 +87,10 @@ Result<pb::ClusterStatus> AdminSession::fetch_verified_status() {
   // A manager on a backup reports its status, but answers no volume query.
   pb::AdminRequest request;
   request.mutable_list_volumes()->set_limit(1);
-  TWINBLOCK_RETURN_IF_ERROR(send_request(request).get_status());
+  const Result<pb::AdminReply> reply = send_request(request);
+  // Release 1.0.0 lacks `limit`, and verifies no metadata.
+  if (reply.get_code() == ErrorCode::kUnsupportedVersion) return status;
+  if (!reply.is_ok()) return reply.get_status();
   return fetch_status();
 }
 
