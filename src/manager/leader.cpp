@@ -95,15 +95,16 @@ class Leader final : public TermHandler {
     for (;;) {
       while (!std::exchange(state_.has_work, false)) co_await state_.work.wait();
       if (state_.cluster->is_stale()) co_return co_await save_staleness();
+      // The next term loads the location of the original again. This precedes count_votes(), because the
+      // registration of the original can also verify the metadata.
+      if (!state_.quorum.is_metadata_verified && targets_.has_lost_accepted_clone())
+        co_return Status(ErrorCode::kUnavailable, "a moved drive is gone, and its original has returned");
       quorum_.count_votes();
       if (!is_collecting_registrations()) {
         groups_.reconcile_woken_groups();
         registration_end_.notify_all();
       }
       if (!state_.quorum.is_metadata_verified) {
-        // The next term loads the location of the original again.
-        if (targets_.has_lost_accepted_clone())
-          co_return Status(ErrorCode::kUnavailable, "a moved drive is gone, and its original has returned");
         admit_waiting_requests();
         for (auto& [callback, reply] : outbox_.take_replies()) callback(std::move(reply));
         co_await sleep_for(context_.environment, Duration::zero());

@@ -193,6 +193,24 @@ TEST_F(WitnessTest, OriginalReplacesACloneThatAnUnverifiedLeaderAcceptedAndLost)
   expect_serving(*first);
 }
 
+TEST_F(WitnessTest, OriginalReplacesALostCloneIfItsRegistrationVerifiesTheMetadata) {
+  start_copies(2, 2);
+  for (StubTarget& target : targets) target.seal();
+  simulation.run_for(1s);
+  crash_manager(0);
+  for (StubTarget& target : targets) target.crash();
+  const auto own_drives = std::exchange(second->drives, first->drives);
+  second->start();
+  start_manager_process(0);
+  ASSERT_EQ(get_lasting_wait(), pb::WAIT_CAUSE_NO_TARGET_MAJORITY);
+  second->crash();
+  second->drives = own_drives;
+  second->start();
+  simulation.run_for(10s);
+  first->start();
+  EXPECT_TRUE(complete_copies()) << get_status().ShortDebugString();
+}
+
 TEST_F(WitnessTest, EmptyOriginalIsNotRolledBackByACloneThatAnUnverifiedLeaderAcceptedAndLost) {
   start_copies(2, 2);
   first->crash();
