@@ -6,7 +6,7 @@
 
 **Cause.** The daemon read no request while it identified the peer, so the connection ended with unread input.
 
-**Fix.** `NBD_CMD_DISC` does not wait for the identification. By reading, the same can still happen during the drain of a planned restart; that was not run.
+**Fix.** `NBD_CMD_DISC` does not wait for the identification. [The drain of a planned restart](disconnect-during-a-drain.md) had the same mistake.
 
 **Test.** `test_export_keeps_its_name_after_clients_that_only_disconnect`.
 

@@ -15,4 +15,4 @@ The records of an exited direct client now go before its session is restored, be
 **Cost.** A client that was never identified, and ends without `NBD_CMD_DISC` after a restart, gives the next export a new name.
 A restart no longer hides [the defect of forked clients](exit-of-a-parent-confirmed-its-child.md).
 
-**Leads**, from reading: an nbdkit that has sent `NBD_CMD_DISC` and exits during the restart confirms its replies, and a relay that loses one of its two processes can count as a direct client.
+**A lead**, from reading: a relay that loses one of its two processes can count as a direct client. [Another lead](nbdkit-that-exited-during-a-restart.md) was a bug.

@@ -32,7 +32,9 @@ bool ExportSession::update_access() {
 }
 
 void ExportSession::record_disconnect() {
-  if (peer_kind_ != PeerKind::kNbdkit) return confirm_all_replies();
+  const bool may_be_nbdkit =
+      peer_kind_ == PeerKind::kNbdkit || (peer_kind_ == PeerKind::kExited && was_possible_proxy_);
+  if (!may_be_nbdkit) return confirm_all_replies();
   // With no fault, a client's reads of its own writes must not fail the next client.
   for (const WriteTable::Entry& entry : answered_writes_) {
     if (entry.is_observed_only_by_session)

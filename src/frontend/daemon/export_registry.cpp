@@ -280,7 +280,10 @@ Task<Status> ExportRegistry::close_export(Entry& entry) {
 Task<Status> ExportRegistry::close_frontends(Entry& entry) {
   // Nobody reads these sockets, and the removal of an nbd-device waits for a sender that is blocked on one.
   if (const auto held = held_connections_.extract(entry.record.volume_name())) {
-    for (const pb::ConnectionState& connection : held.mapped()) platform_.adopt_socket(connection).reset();
+    for (const pb::ConnectionState& connection : held.mapped()) {
+      if (connection.has_nbd()) record_nbd_client_loss(held.key(), pb::NBD_CLIENT_LOSS_INTERRUPTED);
+      platform_.adopt_socket(connection).reset();
+    }
   }
   const bool has_failed = !entry.get_failure().empty();
   entry.record.set_failure(has_failed ? entry.get_failure() : "the volume was being detached");

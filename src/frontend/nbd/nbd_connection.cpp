@@ -278,7 +278,8 @@ size_t NbdConnection::handle_request(ByteSpan bytes) {
     if (skipped_payload_bytes_ == 0) send_reply(oversized_request_, nbd::kInvalid);
     return size_bytes;
   }
-  if (is_draining() || (interceptor_ != nullptr && interceptor_->holds_requests())) {
+  if ((is_draining() && !starts_with_disconnect(bytes)) ||
+      (interceptor_ != nullptr && interceptor_->holds_requests())) {
     pause_receiving();
     return 0;
   }

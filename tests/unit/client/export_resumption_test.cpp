@@ -45,17 +45,28 @@ class ExportResumptionTest : public ClientTest, private DaemonPlatform {
     node_ = create_client_node(process_, process_.get_networks(), {"node-1", {"manager-1:7000"}});
     create_registry();
     for (int index = 0; index < kExportCount; ++index) {
-      pb::DaemonAttachRequest request;
-      request.set_volume_name(fmt::format("volume-{}", index));
-      request.set_mode(pb::ATTACHMENT_MODE_SHARED);
-      request.add_frontends(pb::FRONTEND_NBD);
-      if (index % 2 == 0) request.add_frontends(pb::FRONTEND_NBD_DEVICE);
-      create_volume(request.volume_name(), 1 << 20);
-      ASSERT_TRUE(simulation_
-                      .run_task(registry_->attach(request, ExportRegistry::Origin::kControlSocket,
-                                                  [] { return false; }))
-                      .is_ok());
+      const std::string name = fmt::format("volume-{}", index);
+      create_volume(name, 1 << 20);
+      ASSERT_TRUE(attach_export(name, /*has_device=*/index % 2 == 0).is_ok());
     }
+  }
+
+  Status attach_export(const std::string& volume_name, bool has_device) {
+    pb::DaemonAttachRequest request;
+    request.set_volume_name(volume_name);
+    request.set_mode(pb::ATTACHMENT_MODE_SHARED);
+    request.add_frontends(pb::FRONTEND_NBD);
+    if (has_device) request.add_frontends(pb::FRONTEND_NBD_DEVICE);
+    return simulation_.run_task(
+        registry_->attach(request, ExportRegistry::Origin::kControlSocket, [] { return false; }));
+  }
+
+  void create_registry() {
+    registry_.emplace(process_, static_cast<DaemonPlatform&>(*this), *node_, "", [this] {
+      pb::DaemonState state;
+      for (pb::ExportRecord& record : registry_->get_records()) *state.add_exports() = std::move(record);
+      return save_state(state);
+    });
   }
 
   // After each step, every export that no longer resumes must have its record in the saved state.
@@ -89,14 +100,6 @@ class ExportResumptionTest : public ClientTest, private DaemonPlatform {
   std::optional<ExportRegistry> registry_;
 
  private:
-  void create_registry() {
-    registry_.emplace(process_, static_cast<DaemonPlatform&>(*this), *node_, "", [this] {
-      pb::DaemonState state;
-      for (pb::ExportRecord& record : registry_->get_records()) *state.add_exports() = std::move(record);
-      return save_state(state);
-    });
-  }
-
   Status save_state(const pb::DaemonState& state) override {
     if (is_save_failing_) return ErrorCode::kIoError;
     saved_state_ = state;
@@ -155,6 +158,24 @@ TEST_F(ExportResumptionTest, DetachKeepsTheWriteRecordsUntilTheFailureIsSaved) {
     EXPECT_EQ(record->failure().empty(), is_save_failing_);
     EXPECT_EQ(writes.has_abandoned_entries(), is_save_failing_);
     wait_for(status);
+  }
+}
+
+TEST_F(ExportResumptionTest, StopBeforeAConnectionResumesRestrictsTheExportName) {
+  const std::string name = "volume-1";
+  pb::DaemonState state = saved_state_;
+  state.set_is_drained(true);
+  state.add_connections()->mutable_nbd()->set_volume_name(name);
+  create_registry();
+  is_save_failing_ = true;  // The export exists, and its connection stays held.
+  simulation_.run_task(registry_->resume(state, process_.get_time() + 1s));
+  ASSERT_TRUE(simulation_.run_until([&] { return registry_->describe_export(name).size_bytes() > 0; }));
+  is_save_failing_ = false;
+  ASSERT_TRUE(simulation_.run_task(registry_->detach_all()).is_ok());
+
+  for (const std::string& volume_name : {name, std::string("volume-3")}) {
+    ASSERT_TRUE(attach_export(volume_name, /*has_device=*/false).is_ok());
+    EXPECT_EQ(registry_->get_nbd_exports().contains(volume_name), volume_name != name);
   }
 }
 

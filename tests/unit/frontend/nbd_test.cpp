@@ -279,6 +279,19 @@ TEST_F(NbdTest, SharedExportFailsIfARestartClosesAConnectionThatHasWritten) {
   }
 }
 
+TEST_F(NbdTest, DisconnectDuringADrainIsNoLossOfTheClient) {
+  int loss_count = 0;
+  connections.set_loss_callback([&](const Export&, bool) { ++loss_count; });
+  auto client = connect();
+  connections.begin_drain();
+  client->send_bytes(get_object_bytes(nbd::Request{.command = nbd::kDisconnect}));
+  simulation.run_for(1s);
+  client.reset();
+  simulation.run_for(1s);
+  EXPECT_TRUE(connections.suspend_connections().empty());
+  EXPECT_EQ(loss_count, 0);
+}
+
 TEST_F(NbdTest, ClosedExportStopsItsStartedWrites) {
   const auto client = connect();
   volume->latency = 5s;

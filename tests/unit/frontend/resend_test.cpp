@@ -379,6 +379,23 @@ TEST_F(ResendTest, PlannedRestartAbandonsNoWriteAndForgetsNone) {
   }
 }
 
+TEST_F(ResendTest, DisconnectOfAnNbdkitThatExitedDuringARestartConfirmsNoReply) {
+  for (const PeerKind kind : {PeerKind::kNbdkit, PeerKind::kLinux}) {
+    old_block = make_random_bytes(kBlockSize);
+    first->session.set_peer_kind(kind);
+    write_bytes(*first, old_block);
+    read_and_overwrite();
+    pb::SessionState state;
+    first->session.save_state(state);
+    crash_daemon();
+    first->session.set_peer_kind(PeerKind::kExited);
+    first->session.restore_state(state);
+    first->session.record_disconnect();
+    reconnect();
+    kind == PeerKind::kNbdkit ? expect_refused_write() : expect_applied_write();
+  }
+}
+
 TEST_F(ResendTest, ResendIsRecognizedInsideAMergedWrite) {
   write_bytes(*first, old_block);
   read_and_overwrite();
