@@ -205,6 +205,26 @@ def test_resend_of_a_child_replaces_no_write_after_the_exit_of_its_parent(cluste
         assert data == NEW_BLOCK
 
 
+# Not strict: on a loaded machine, the daemon may identify few of the connections in time.
+@known_issue("the first write of each connection inspects all descriptors of its process", False)
+def test_first_writes_of_many_connections_cost_about_as_much_as_later_ones(cluster, daemon):
+    program = start_program(
+        cluster,
+        f"clients = [PipelinedNbdClient('{daemon.socket_path}') for _ in range(150)]",
+        "for client in clients: client.read_bytes()",
+        f"stat_path = '/proc/{daemon.process.pid}/stat'",
+        "read_cpu_time = lambda: sum(map(int, open(stat_path).read().split()[13:15]))",  # In units of 10 ms.
+        "times = [read_cpu_time()]",
+        "for block in OLD_BLOCK, NEW_BLOCK:",
+        "    for index, client in enumerate(clients): assert client.write_bytes(block, index * 4096) == 0",
+        "    times.append(read_cpu_time())",
+        "os.write(1, b'%d %d ' % (times[1] - times[0], times[2] - times[1]))",
+    )
+    first_time, later_time = map(int, program.stdout_path.read_text().split()[:2])
+    with expect_defect():
+        assert first_time <= 3 * later_time + 10
+
+
 # Not strict: the daemon takes the highest process id, which is the host's if the ids have wrapped around.
 @pytest.mark.parametrize(
     "calls_setsid",
