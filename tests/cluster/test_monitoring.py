@@ -141,6 +141,15 @@ def test_api_refuses_bad_requests(cluster):
     assert api.send_request("GET", "/v1/volumes") == (200, {"volumes": []})
 
 
+def test_api_refuses_malformed_and_oversized_requests_in_json(cluster):
+    for content_length, expected_status in [("1000000", 413), ("many", 400)]:
+        api = ApiClient(cluster, cluster.directory / "administrator.pem")
+        api.headers["Content-Length"] = content_length
+        status, body = api.send_request("POST", "/v1/volumes")
+        assert status == expected_status
+        assert body.keys() == {"error", "message"}
+
+
 def test_api_requires_an_administrator_and_a_token_only_reads(cluster):
     assert ApiClient(cluster).send_request("GET", "/v1/status")[0] == 401
     assert ApiClient(cluster, token="guess").send_request("GET", "/v1/status")[0] == 401

@@ -104,7 +104,7 @@ Status ApiServer::listen() {
   if (!server_pem.is_ok()) return server_pem.get_status();
   auto server = start_http_server(config_.api_address,
                                   HttpTlsOptions{*server_pem, get_authority_certificate(config_.credential)},
-                                  std::bind_front(&ApiServer::handle_request, this));
+                                  std::bind_front(&ApiServer::handle_request, this), make_error_response);
   if (server.is_ok()) server_ = std::move(*server);
   return server.get_status();
 }

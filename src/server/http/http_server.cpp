@@ -69,7 +69,8 @@ http::response<http::string_body> convert_response(HttpResponse response, bool k
 
 class AsioHttpServer final : public HttpServer {
  public:
-  explicit AsioHttpServer(HttpHandler handler) : handler_(std::move(handler)) {}
+  AsioHttpServer(HttpHandler handler, HttpErrorFormatter format_error)
+      : handler_(std::move(handler)), format_error_(std::move(format_error)) {}
   ~AsioHttpServer() override {
     context_->stop();
     if (thread_.joinable()) thread_.join();
@@ -95,7 +96,7 @@ class AsioHttpServer final : public HttpServer {
  private:
   struct PendingResponse {
     asio::steady_timer timer;
-    HttpResponse response{.status_code = 504, .body = "the request timed out\n"};
+    HttpResponse response;
   };
 
   asio::awaitable<void> accept_connections() {
@@ -137,9 +138,11 @@ class AsioHttpServer final : public HttpServer {
       co_await http::async_read(socket, buffer, parser, capture_error(error));
       if (error && !parser.got_some()) co_return;
 
-      HttpResponse response{.status_code = error == http::error::body_limit ? 413 : 400,
-                            .body = error.message() + "\n"};
-      if (!error) {
+      HttpResponse response;
+      if (error) {
+        response = format_error_(Status(ErrorCode::kInvalidArgument, error.message()),
+                                 error == http::error::body_limit ? 413 : 400);
+      } else {
         HttpRequest request = convert_request(parser.get());
         request.client_certificate = client_certificate;
         response = co_await call_handler(std::move(request));
@@ -153,7 +156,9 @@ class AsioHttpServer final : public HttpServer {
   }
 
   asio::awaitable<HttpResponse> call_handler(HttpRequest request) {
-    const auto pending = std::make_shared<PendingResponse>(asio::steady_timer(*context_, kHandlerTimeout));
+    const auto pending =
+        std::make_shared<PendingResponse>(asio::steady_timer(*context_, kHandlerTimeout),
+                                          format_error_({ErrorCode::kTimeout, "the request timed out"}, 504));
     handler_(std::move(request),
              [weak_context = std::weak_ptr(context_), weak_pending = std::weak_ptr(pending)](auto response) {
                const auto context = weak_context.lock();
@@ -173,6 +178,7 @@ class AsioHttpServer final : public HttpServer {
   }
 
   HttpHandler handler_;
+  HttpErrorFormatter format_error_;
   std::optional<asio::ssl::context> tls_;
   std::shared_ptr<asio::io_context> context_ = std::make_shared<asio::io_context>(1);
   tcp::acceptor acceptor_{*context_};
@@ -181,12 +187,16 @@ class AsioHttpServer final : public HttpServer {
 
 }  // namespace
 
+HttpResponse format_text_error(const Status& status, int status_code) {
+  return {.status_code = status_code, .body = std::string(status.get_message()) + "\n"};
+}
+
 Result<std::unique_ptr<HttpServer>> start_http_server(const std::string& address,
                                                       const std::optional<HttpTlsOptions>& tls,
-                                                      HttpHandler handler) {
+                                                      HttpHandler handler, HttpErrorFormatter format_error) {
   const Result<HostAndPort> endpoint = parse_address(address);
   if (!endpoint.is_ok()) return endpoint.get_status();
-  auto server = std::make_unique<AsioHttpServer>(std::move(handler));
+  auto server = std::make_unique<AsioHttpServer>(std::move(handler), std::move(format_error));
   try {
     if (tls) server->enable_tls(*tls);
     server->listen(*endpoint);

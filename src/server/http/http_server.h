@@ -33,6 +33,10 @@ struct HttpResponse {
 using HttpResponder = std::function<void(std::variant<HttpResponse, std::function<HttpResponse()>>)>;
 // Runs on the thread of the server and must not block.
 using HttpHandler = std::function<void(HttpRequest, HttpResponder)>;
+// For the errors of the server itself. Runs on its thread.
+using HttpErrorFormatter = std::function<HttpResponse(const Status&, int status_code)>;
+
+HttpResponse format_text_error(const Status& status, int status_code);
 
 struct HttpTlsOptions {
   std::string server_pem;     // The private key and the certificate chain.
@@ -49,6 +53,7 @@ class HttpServer {
 // Fails with kBusy if the address is in use.
 Result<std::unique_ptr<HttpServer>> start_http_server(const std::string& address,
                                                       const std::optional<HttpTlsOptions>& tls,
-                                                      HttpHandler handler);
+                                                      HttpHandler handler,
+                                                      HttpErrorFormatter format_error = format_text_error);
 
 }  // namespace twinblock
