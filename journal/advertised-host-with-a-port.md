@@ -11,5 +11,4 @@
 
 **Test.** `test_configuration_check_refuses_an_advertised_host_with_a_port`.
 
-**Still open**, from a second tester, with no test. An IPv6 address without brackets serves IO, but `--exec` fails with "the address of NAME is unknown",
-because `get_advertised_address` adds no brackets.
+A second tester found that an [IPv6 address without brackets](advertised-ipv6-host-without-brackets.md) broke `--exec`.

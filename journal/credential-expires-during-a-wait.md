@@ -11,5 +11,4 @@ The credential expired during `cluster wait`, and the manager restarted. The com
 
 **Test.** `test_wait_reports_a_credential_that_has_expired_since_its_start`.
 
-**Still open**, from a second tester, with no test. `cluster restart` waits for a manager with `probe_managers`, which does not check the expiry, so it
-reports that a running manager did not return.
+A second tester found the same mistake in [`cluster restart`](credential-expires-during-a-restart.md).

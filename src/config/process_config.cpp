@@ -49,6 +49,9 @@ void read_target_addresses(TomlReader& reader, TargetConfig& config) {
   std::string address;
   reader.read_string("listen", address, validate_address);
   reader.read_string("advertised_host", config.advertised_host, validate_advertised_host);
+  // The target appends a port, so an IPv6 address needs brackets.
+  if (config.advertised_host.find(':') != std::string::npos && !config.advertised_host.starts_with('['))
+    config.advertised_host = fmt::format("[{}]", config.advertised_host);
   reader.read_string("metrics_listen", config.metrics_address, validate_address);
   const Result<HostAndPort> parsed = parse_address(address);
   if (!parsed.is_ok()) return;

@@ -249,6 +249,15 @@ def test_wait_reports_a_credential_that_has_expired_since_its_start(cluster):
     assert_refused(cluster.run("cluster", "wait", cluster=config_path, timeout=5, check=False), "has expired")
 
 
+def test_restart_reports_a_credential_that_has_expired_since_its_start(cluster):
+    cluster.wait_until_healthy()
+    options = {"lifetime": "3s", "output_directory": cluster.work_directory}
+    cluster.run("credential", "issue", "administrator", "guest", **options)
+    config_path = write_client_config(cluster, cluster.work_directory / "guest.pem")
+    result = cluster.run("cluster", "restart", cluster=config_path, exec="sleep 5", timeout=1, check=False)
+    assert_refused(result, "has expired")
+
+
 def test_support_bundle_has_no_key_and_no_block_data(cluster):
     marker = b"block-data-marker-0123456789abcd"
     connect_nbd(cluster.serve(cluster.create_volume("data")).get_uri()).pwrite(marker * 128, 0)

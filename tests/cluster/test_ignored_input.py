@@ -5,6 +5,7 @@ import subprocess
 
 import pytest
 
+from harness.machine import wait_until
 from operations_support import ApiClient, assert_refused, edit_config
 from recovery_support import check_volume, fill_volume
 
@@ -91,6 +92,18 @@ def test_configuration_check_refuses_an_advertised_host_with_a_port(cluster):
     for host in ("store-1", "10.0.0.1", "[fd00::1]", "fd00::1", "::1"):
         edit_config(path, advertised_host=host)
         cluster.run("target", "run", "--check", config=path)
+
+
+def test_exec_command_gets_an_advertised_ipv6_address_without_brackets(cluster):
+    old_address = cluster.get_target_status("target-1")["addresses"][0]
+    host = "::ffff:" + old_address.split(":")[0]
+    cluster.kill("target-1")
+    edit_config(cluster.directory / "target-1/config.toml", advertised_host=host)
+    cluster.start(only="target-1")
+    wait_until(lambda: host in str(cluster.get_target_status("target-1")["addresses"]), "the new address")
+    cluster.wait_until_healthy()
+    result = cluster.run("target", "stop", "target-1", exec='echo "host=$TWINBLOCK_HOST"; false', check=False)
+    assert_refused(result, f"host={host}\n")
 
 
 def test_empty_option_value_does_not_select_the_default(cluster):

@@ -29,7 +29,8 @@ bool needs_target_set(const pb::AdminRequest& request) {
          request.has_stop_cluster() || request.recover_metadata().allow_missing_targets();
 }
 
-// The managers would only close the connection.
+}  // namespace
+
 Status check_expiry(const Credential& credential) {
   if (credential.identity.role != Role::kAdministrator ||
       credential.expiry_time > std::chrono::system_clock::now())
@@ -39,8 +40,6 @@ Status check_expiry(const Credential& credential) {
       "the credential of administrator {} has expired; get another from `twinblock credential issue`",
       credential.identity.name);
 }
-
-}  // namespace
 
 Result<std::unique_ptr<AdminSession>> AdminSession::open(const std::string& cluster_path) {
   auto config = load_cluster_config(cluster_path);

@@ -111,7 +111,10 @@ Status restart_manager(AdminSession& session, const MaintenanceOptions& options,
     const bool is_running = std::ranges::count(probe_managers(session), process.id, &ManagerProbe::name) > 0;
     if (is_running && has_exited) return {};
     const TimePoint now = environment.get_time();
-    if (!is_running) exit_deadline = now + kExitTimeout;
+    if (!is_running) {
+      TWINBLOCK_RETURN_IF_ERROR(check_expiry(session.get_config().credential));
+      exit_deadline = now + kExitTimeout;
+    }
     if (now < std::min(deadline, exit_deadline)) continue;
     return is_running ? make_restart_error(process.id)
                       : make_error(ErrorCode::kTimeout, "{} did not return", process.id);
@@ -172,9 +175,11 @@ Result<std::vector<ServerProcess>> plan_restarts(AdminSession& session, const Ma
   std::ranges::sort(managers, {},
                     [&](const ManagerProbe& manager) { return manager.name == status->leader(); });
   for (const auto& [address, name] : managers) {
-    if (name.empty())
+    if (name.empty()) {
+      TWINBLOCK_RETURN_IF_ERROR(check_expiry(session.get_config().credential));
       return make_error(ErrorCode::kUnavailable, "the manager at {} does not answer; start it first",
                         address);
+    }
     plan.push_back({"manager", name, address});
   }
   for (const pb::TargetStatus& target : status->targets()) {
