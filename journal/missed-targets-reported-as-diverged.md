@@ -14,3 +14,6 @@ A salvage now needs `--assume-lost` for a complete copy on a target with a diver
 all blocks return. Using such a shard was rejected, because the leader would delete the replicas of its unlisted drive.
 
 **Test.** `RestoredMetadataTest.SalvageAwaitsTheCompleteCopyOnADivergedShard`.
+
+**Still open.** That shard is still `drive_diverged` (`KnownIssueOfUnlistedDrive`). The groups of missed targets of release 1.0.0 need
+`confirm-metadata --accept-unproven-groups` even after a second recovery with all targets (`KnownIssueOfMissedTarget`).

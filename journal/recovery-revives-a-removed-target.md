@@ -14,5 +14,6 @@ A drive whose former target is still listed is accepted as before, when that tar
 
 **Test.** `test_recovery_on_a_backup_restores_no_removed_target_whose_drive_has_moved`.
 
-**Still open**, from a second tester, with no test. The removed target returns if the moved drive is absent during a forced recovery, or has moved again,
+**Still open**, from a second tester. The removed target returns if the moved drive is absent during a forced recovery, or has moved again,
 because the fix needs the drive's report. `cluster confirm-drives` and `target remove` end that.
+`test_forced_recovery_on_a_backup_restores_no_removed_target_whose_drive_is_absent` is the expected failure. No fix was attempted.

@@ -17,3 +17,4 @@ The check omits a record that shares a replica, which has later writes only if t
 **Cost.** After a recovery by an earlier release, a returning drive with such a former replica makes the flag necessary.
 
 **Tests.** `MissedMarginTest`.
+`KnownIssueOfMissedMargin` has the expected failures for the two limits that delete replicas.

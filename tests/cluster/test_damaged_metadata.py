@@ -142,7 +142,8 @@ def test_recovery_on_a_backup_restores_no_cancelled_drain_and_no_removed_target(
     assert states == {"target-1": "up", "target-2": "up", "target-3": "up"}
 
 
-def test_recovery_on_a_backup_restores_no_removed_target_whose_drive_has_moved(start_cluster):
+def restore_backup_with_a_removed_target(start_cluster):
+    """Returns a stopped cluster. Since the backup, the drive of target-4 has moved to target-1."""
     cluster = start_cluster(targets=4)
     fill_volume(cluster, cluster.create_volume("data", "8M"), 8 * MIB)
     back_up_manager(cluster)
@@ -158,16 +159,35 @@ def test_recovery_on_a_backup_restores_no_removed_target_whose_drive_has_moved(s
     cluster.wait_until_healthy()
     cluster.run("target", "remove", "target-4")
 
-    running_ids = ["manager-1", "target-1", "target-2", "target-3"]
-    kill_simultaneously(cluster, *running_ids)
+    kill_simultaneously(cluster, "manager-1", "target-1", "target-2", "target-3")
     cluster.erase_commit_counters()
     restore_manager(cluster)
+    return cluster
+
+
+def test_recovery_on_a_backup_restores_no_removed_target_whose_drive_has_moved(start_cluster):
+    cluster = restore_backup_with_a_removed_target(start_cluster)
+    running_ids = ["manager-1", "target-1", "target-2", "target-3"]
     start_processes(cluster, *running_ids)
     wait_for_status_text(cluster, "refuses to lead")
     recover_with_all_targets(cluster)
     assert [target["id"] for target in cluster.get_status()["targets"]] == running_ids[1:]
     cluster.wait_until_healthy()
     check_volume(cluster, "data", 8 * MIB)
+
+
+@known_issue("a forced recovery on a backup restores a removed target whose moved drive is absent")
+def test_forced_recovery_on_a_backup_restores_no_removed_target_whose_drive_is_absent(start_cluster):
+    cluster = restore_backup_with_a_removed_target(start_cluster)
+    start_processes(cluster, "manager-1", "target-2", "target-3")
+    wait_for_status_text(cluster, "refuses to lead")
+    wait_for_running_targets(cluster, 2)
+    cluster.run("cluster", "recover-metadata", allow_missing_targets=True)
+    cluster.start(only="target-1")
+    wait_for_running_targets(cluster, 3)
+    targets = cluster.run_json("cluster", "status", check=False)["targets"]
+    with expect_defect():
+        assert "target-4" not in [target["id"] for target in targets]
 
 
 @pytest.mark.skipif(not RELEASE_DIRECTORIES["1.0.0"].exists(), reason="needs scripts/build-previous-release")

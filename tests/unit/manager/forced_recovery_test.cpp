@@ -121,6 +121,22 @@ TEST_F(KnownIssueOfMissedTarget, MissedReplicasWithoutWitnessesNeedNoOperator) {
   EXPECT_TRUE(complete_copies());
 }
 
+TEST_F(KnownIssueOfMissedTarget, SecondRecoveryWithAllTargetsNeedsNoConfirmation) {
+  StubTarget& replacement = replace_first_replica(kSetLimitCommand);
+  for (StubTarget* target : {second, &replacement}) {
+    target->keeps_witnesses = target->has_followed_leader = false;
+    target->drives[0].history.Clear();
+  }
+  force_recovery({second, &replacement});
+  start_targets({second, &replacement});
+  ASSERT_FALSE(managers[0].manager->is_leader());
+  expect_admin("recover_metadata {}");
+  const bool is_healthy = complete_copies();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_healthy), "is_healthy");
+  expect_admin("confirm_metadata { accept_unproven_groups: true }");
+  EXPECT_TRUE(complete_copies());
+}
+
 TEST_F(ForcedRecoveryTest, MissedDrivesWithHigherEpochsDoNotReplaceTheWritesAfterASalvage) {
   salvage_on_minority(false);
   EXPECT_THAT(

@@ -239,6 +239,18 @@ class RecoveredSiteTest : public QuorumTest {
                 testing::AllOf(HasSubstr("take out or format"), HasSubstr(newer_target->name)));
   }
 
+  // Earlier releases omit skipped_epochs and first_listed_branch_epoch.
+  void remove_listed_margins() {
+    const std::string key = fmt::format("group/{}", get_group().group_id());
+    auto group = load_record<pb::StoredGroup>(key);
+    ASSERT_GT(group.active().skipped_epochs_size(), 0);
+    group.mutable_active()->clear_skipped_epochs();
+    group.mutable_active()->clear_first_listed_branch_epoch();
+    Snapshot content = metadata.content;
+    content[key] = group.SerializeAsString();
+    restart_manager(content, {});
+  }
+
   StubTarget* newer_target = nullptr;
 };
 
@@ -286,21 +298,13 @@ TEST_F(RecoveredSiteTest, MissedReplicaThatHasServedAloneIsKept) {
               testing::AllOf(HasSubstr("take out or format"), HasSubstr(second->name)));
 }
 
-// Earlier releases omit skipped_epochs and first_listed_branch_epoch.
 TEST_F(RecoveredSiteTest, NewerReplicaIsKeptAfterARecoveryByAnEarlierRelease) {
   restore_site_after_replacement(2);
   restart_manager({}, {});
   expect_admin("recover_metadata {}");
   simulation.run_for(10s);
   ASSERT_TRUE(complete_copies());
-  const std::string key = fmt::format("group/{}", get_group().group_id());
-  auto group = load_record<pb::StoredGroup>(key);
-  ASSERT_GT(group.active().skipped_epochs_size(), 0);
-  group.mutable_active()->clear_skipped_epochs();
-  group.mutable_active()->clear_first_listed_branch_epoch();
-  Snapshot content = metadata.content;
-  content[key] = group.SerializeAsString();
-  restart_manager(content, {});
+  ASSERT_NO_FATAL_FAILURE(remove_listed_margins());
   ASSERT_TRUE(managers[0].manager->is_leader());
   ASSERT_EQ(newer_target->count_replicas(), 1);
   newer_target->start();
@@ -390,6 +394,59 @@ TEST_F(MissedMarginTest, StaleMetadataReplacesTheTargetLists) {
 TEST_F(MissedMarginTest, FormerReplicaOfACurrentMirrorDoesNotStopTheRecovery) {
   return_missed_targets(true);
   expect_admin("recover_metadata {}");
+}
+
+class KnownIssueOfMissedMargin : public MissedMarginTest {
+ protected:
+  // A refusal of `command` would also keep the replica.
+  void expect_deletion_of_missed_replica(const std::string& command) {
+    ASSERT_EQ(targets[2].count_replicas(), 1);
+    (void)run_admin(command);
+    complete_copies();
+    simulation.run_for(30s);
+    const bool is_kept = targets[2].count_replicas() == 1;
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_kept), "is_kept");
+  }
+};
+
+TEST_F(KnownIssueOfMissedMargin, RecoveryThatIsForcedForAnAbsentTargetKeepsTheReplicaOfAnother) {
+  return_missed_targets(false);
+  targets[3].crash();
+  simulation.run_for(10s);
+  expect_deletion_of_missed_replica("recover_metadata { allow_missing_targets: true }");
+}
+
+TEST_F(KnownIssueOfMissedMargin, RecoveryWithoutMetadataAndTargetListsKeepsTheReplicas) {
+  return_missed_targets(false, false);
+  restart_manager({}, {});
+  expect_deletion_of_missed_replica("recover_metadata {}");
+}
+
+using KnownIssueOfUnlistedDrive = RecoveredSiteTest;
+
+TEST_F(KnownIssueOfUnlistedDrive, FormerReplicaOnAnUnlistedDriveDoesNotBlockTheOnlyCompleteCopy) {
+  start(5);
+  StubDrive unlisted_drive = first->drives[0];
+  unlisted_drive.uuid = "unlisted";
+  restart_manager({}, {});
+  expect_admin("recover_metadata {}");
+  simulation.run_for(10s);
+  ASSERT_TRUE(complete_copies());
+  set_copies_completing(false);
+  second->crash();
+  simulation.run_for(10s);
+  ASSERT_NO_FATAL_FAILURE(remove_listed_margins());
+  first->crash();
+  first->drives.push_back(unlisted_drive);
+  first->start();
+  simulation.run_for(30s);
+  const bool is_diverged = get_status().DebugString().find("DRIVE_DIVERGED") != std::string::npos;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_diverged), "is_diverged");
+  first->crash();
+  first->drives.pop_back();
+  first->start();
+  simulation.run_for(10s);
+  EXPECT_TRUE(complete_copies());
 }
 
 TEST_F(RestoredMetadataTest, SalvageAwaitsTheCompleteCopyOnADivergedShard) {
