@@ -339,6 +339,7 @@ void Replica::start_service(ReplicaContext context) {
   service_->repair.start_watching_unreadable_blocks();
   service_->tasks.spawn(restore_lost_blocks(service_->context, service_->repair,
                                             std::bind_front(&EarlierWriters::has_writer, &earlier_writers_)));
+  start_reserved_copy();
   start_permitted_copy();
   for (const auto& [repair_id, request] : std::map(pending_repairs_))
     service_->repair_tasks.spawn(run_repair(request));
@@ -436,7 +437,19 @@ void Replica::start_permitted_copy() {
       is_own_replica_in_sync(context))
     return;
   context.copy_priority = copy_permission_.priority();
+  service_->reserved_copy_task.cancel_all();
   if (!std::exchange(service_->is_copying, true)) service_->tasks.spawn(run_copy());
+}
+
+// The manager can withhold its permission indefinitely, and the acknowledged writes that the rejoin has
+// dropped (E5) would have one stored copy meanwhile.
+void Replica::start_reserved_copy() {
+  ReplicaContext& context = service_->context;
+  if (!admits_clients() || is_own_replica_in_sync(context)) return;
+  std::vector<int> source_indexes = list_other_in_sync_replicas(context);
+  if (source_indexes.empty()) return;
+  service_->reserved_copy_task.spawn(
+      ReplicaCopy::restore_reserved_blocks(context, std::move(source_indexes)));
 }
 
 Task<> Replica::run_copy() {

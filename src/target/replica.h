@@ -116,7 +116,8 @@ class Replica : public AutoUnlinkHook {
         : context(std::move(replica_context)),
           repair(context, std::move(request_rejoin)),
           tasks(context.agent.environment),
-          repair_tasks(context.agent.environment) {}
+          repair_tasks(context.agent.environment),
+          reserved_copy_task(context.agent.environment) {}
 
     ReplicaContext context;
     ReplicaRepair repair;
@@ -127,6 +128,7 @@ class Replica : public AutoUnlinkHook {
     std::optional<pb::CopyComplete> completion;
     TaskScope tasks;
     TaskScope repair_tasks;
+    TaskScope reserved_copy_task;
   };
 
   void transition_to(ServiceState state);
@@ -154,6 +156,7 @@ class Replica : public AutoUnlinkHook {
   void start_service(ReplicaContext context);
   Task<> complete_deletion(pb::ReplicaDeletion deletion, bool has_data);
   void start_permitted_copy();
+  void start_reserved_copy();
   Task<> run_copy();
   Task<> list_unsettled_blocks(pb::Handover query);
   Task<> run_handover(pb::Handover handover);

@@ -20,6 +20,8 @@ constexpr uint32_t kMaxListedRunCount = 24;
 // A segment this small is first compared by a single digest, because scanning it twice is cheap.
 constexpr uint64_t kSmallSegmentBytes = 16 << 20;
 constexpr size_t kTransferBlockCount = 16;
+// Before each attempt of restore_reserved_blocks(). Most rejoins have their CopyPermission by then.
+constexpr Duration kReservedCopyDelay = 1s;
 
 // What two run lists require of the destination.
 struct ListDifference {
@@ -237,6 +239,17 @@ Task<> ReplicaCopy::copy_reserved_blocks(Pass& pass, int source_index) {
     queue.push_back(block);
     break;
   }
+}
+
+Task<> ReplicaCopy::restore_reserved_blocks(ReplicaContext& context, std::vector<int> source_indexes) {
+  Environment& environment = context.agent.environment;
+  ReplicaCopy copy(std::vector<BlockRange>{});
+  Pass pass{context, std::move(source_indexes), 0, WaitQueue(environment)};
+  do {
+    co_await sleep_for(environment, kReservedCopyDelay);
+    co_await copy.copy_reserved_blocks(
+        pass, pass.source_indexes[pass.source_position++ % pass.source_indexes.size()]);
+  } while (!pass.reserved_blocks->empty());
 }
 
 Task<Status> ReplicaCopy::compare_digests(ReplicaContext& context, int source_index, WorkKey key) {

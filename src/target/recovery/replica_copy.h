@@ -26,6 +26,9 @@ class ReplicaCopy {
   Task<> run(ReplicaContext& context, std::vector<int> source_indexes);
   pb::CopyProgress get_progress() const;
 
+  // Copies only the blocks that a rejoin has dropped (E5) and whose space is reserved.
+  static Task<> restore_reserved_blocks(ReplicaContext& context, std::vector<int> source_indexes);
+
  private:
   // Whole segments go first, so that the estimate of the remaining bytes is soon complete.
   struct WorkKey {

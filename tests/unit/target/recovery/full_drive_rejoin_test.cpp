@@ -63,6 +63,12 @@ TEST_F(FullDriveRejoinTest, DroppedBlocksReturnWhileEarlierBlocksWaitForSpace) {
   EXPECT_EQ(read_block_after_corruption(), "z");
 }
 
+TEST_F(FullDriveRejoinTest, DroppedBlocksReturnWithoutACopyPermission) {
+  simulation.run_for(3s);
+  restart_and_rejoin();
+  EXPECT_EQ(read_block_after_corruption(), "z");
+}
+
 // The file system under the sparse drive of target 0 is full, so it refuses overwrites too.
 class FullFileSystemRejoinTest : public RecoveryTest {
  protected:
