@@ -3,14 +3,14 @@
 **Found by** a tester, which is a model.
 
 **Symptom.** A replacement received all writes, but its rebuild did not fit. It crashed just after an acknowledged write, and restarted. When its mirror was destroyed 20 s later,
-the salvage lost that write.
+the salvage lost that write. The same happened with no lack of space, if the mirror was destroyed during a long catch-up.
 
-**Cause.** The rejoin drops unsettled blocks (E5) and reserves their space. Only a copy pass returned them, and the manager permits none while the rebuild is blocked or deferred.
+**Cause.** The rejoin drops unsettled blocks (E5) and reserves their space. Only a copy pass returned them, and the manager permits none while the rebuild is blocked or deferred. A pass reaches them in block order.
 
-**Fix.** A `syncing` replica that has no permission after 1 s copies the reserved blocks, which need no new space.
+**Fix.** After 1 s, a `syncing` replica copies the reserved blocks, which need no new space, with or without a permission and beside any pass.
 
-**Test.** `FullDriveRejoinTest.DroppedBlocksReturnWithoutACopyPermission`.
+**Test.** `FullDriveRejoinTest.DroppedBlocksReturnWithoutACopyPermission` and `RecoveryTest.BlockThatARejoinHasDroppedReturnsAheadOfALongPass`.
 
 **Cost.** A little copy traffic without a permission.
 
-**Still open**, by reading. An unsettled discard has no reservation, and a second restart before that copy ends the reservations. Such blocks wait for the permission.
+**Still open**, by reading. An unsettled discard has no reservation, and a second restart before that copy ends the reservations. Such blocks wait for the pass. Until they are copied, all dropped blocks have one stored copy.

@@ -437,12 +437,11 @@ void Replica::start_permitted_copy() {
       is_own_replica_in_sync(context))
     return;
   context.copy_priority = copy_permission_.priority();
-  service_->reserved_copy_task.cancel_all();
   if (!std::exchange(service_->is_copying, true)) service_->tasks.spawn(run_copy());
 }
 
-// The manager can withhold its permission indefinitely, and the acknowledged writes that the rejoin has
-// dropped (E5) would have one stored copy meanwhile.
+// The manager can withhold its permission indefinitely, and a pass can take hours. The acknowledged writes
+// that the rejoin has dropped (E5) would have one stored copy meanwhile.
 void Replica::start_reserved_copy() {
   ReplicaContext& context = service_->context;
   if (!admits_clients() || is_own_replica_in_sync(context)) return;
@@ -468,6 +467,7 @@ Task<> Replica::run_copy() {
     copy_ = std::make_unique<ReplicaCopy>(shard_.volumes.list_segments(group_id_));
     co_await copy_->run(context, source_indexes);
   }
+  service_->reserved_copy_task.cancel_all();
   has_finished_copy_ = true;
   retained_blocks_.clear();
   if (is_serving()) transition_to(DamageState::kIntact);

@@ -20,7 +20,7 @@ constexpr uint32_t kMaxListedRunCount = 24;
 // A segment this small is first compared by a single digest, because scanning it twice is cheap.
 constexpr uint64_t kSmallSegmentBytes = 16 << 20;
 constexpr size_t kTransferBlockCount = 16;
-// Before each attempt of restore_reserved_blocks(). Most rejoins have their CopyPermission by then.
+// Before each attempt of restore_reserved_blocks(). A short pass has ended by then.
 constexpr Duration kReservedCopyDelay = 1s;
 
 // What two run lists require of the destination.

@@ -1,3 +1,4 @@
+#include "unit/target/recovery/recovery_fixture.h"
 #include "unit/target/target_fixture.h"
 
 namespace twinblock::test {
@@ -25,6 +26,21 @@ TEST_F(TargetTest, CopyEndsAlthoughTheSourceDelaysEachRequestForOver30Seconds) {
     clients[interval_count % clients.size()]->send(read);
   }
   EXPECT_GT(interval_count, 120U);
+}
+
+TEST_F(RecoveryTest, BlockThatARejoinHasDroppedReturnsAheadOfALongPass) {
+  constexpr uint32_t kLastBlock = 4096;
+  const RawRequest request = make_write(kLastBlock, take_version(), 'z');
+  write({0}, request, false);
+  write({1}, request);
+  crash_target(0);
+  fill_blocks({1}, kLastBlock, 'a');
+  targets[0]->options.max_recovery_mib_per_second = 1;
+  start_target(0);
+  activate_epoch({{1}, {0, record.epoch() + 1}});
+  permit_copy(0);
+  EXPECT_FALSE(wait_for_copy(0, 3s));
+  EXPECT_EQ(read_block(0, kLastBlock), "z");
 }
 
 }  // namespace
