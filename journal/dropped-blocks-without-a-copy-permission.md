@@ -9,8 +9,12 @@ the salvage lost that write. The same happened with no lack of space, if the mir
 
 **Fix.** After 1 s, a `syncing` replica copies the reserved blocks, which need no new space, with or without a permission and beside any pass.
 
-**Test.** `FullDriveRejoinTest.DroppedBlocksReturnWithoutACopyPermission` and `RecoveryTest.BlockThatARejoinHasDroppedReturnsAheadOfALongPass`.
+**Test.** `FullDriveRejoinTest.DroppedBlocksReturnWithoutACopyPermission` and `LongRejoinTest.DroppedBlockReturnsAheadOfThePass`.
 
 **Cost.** A little copy traffic without a permission.
 
-**Still open**, by reading. An unsettled discard has no reservation, and a second restart before that copy ends the reservations. Such blocks wait for the pass. Until they are copied, all dropped blocks have one stored copy.
+**Still open.** A second tester showed three remainders on real processes, and `KnownIssueOfLongRejoin` is expected to fail for each.
+
+- The blocks are copied one by one, each behind the transfers of the pass. At 1 MiB/s, 16 had returned after 10 s, which was exactly the first script's write.
+- An unsettled discard has no reservation, so it waits for the pass.
+- A second restart before that copy ends the reservations.

@@ -252,3 +252,4 @@ A seed replays only at its commit. The suffix D stands for `--destroy-data`.
 | 21500108303D, 21500146223D, 21500149017D | 42fa74f | continuity | Product limit. An NBD request got the wait of a large one that a planned restart had held, and timed out 5.0, 8.5 and 9.2 s after it was sent. They pass without that rule, and also fail at e9f080d. | [open](requests-held-by-a-restart.md); `KnownIssueOfHeldInput` |
 | 21000028380, 21000221769 | 42fa74f | healing | Product bug, as 10700095567D, with no damaged drive. The group of a deleted volume moved to one target, which a forced recovery then missed. | [open](missed-epoch-of-an-unused-group.md); `KnownIssueOfUnusedGroups` |
 | 21000350412 | 42fa74f | G7 | Mistake of the simulator, as 10500070858D. The reservation key 0xb10c451c44dd916d preceded the key 0. It also fails at e9f080d. | monitor unchanged; still fails |
+| 23000012110 | 7bf05b2 | healing | A target lost power 66 ms after an automatic salvage began, and the group waited for a confirmation. No data was lost. | not traced further |

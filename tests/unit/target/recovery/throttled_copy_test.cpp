@@ -1,3 +1,7 @@
+#include <gtest/gtest-spi.h>
+
+#include <numeric>
+
 #include "unit/target/recovery/recovery_fixture.h"
 #include "unit/target/target_fixture.h"
 
@@ -28,19 +32,62 @@ TEST_F(TargetTest, CopyEndsAlthoughTheSourceDelaysEachRequestForOver30Seconds) {
   EXPECT_GT(interval_count, 120U);
 }
 
-TEST_F(RecoveryTest, BlockThatARejoinHasDroppedReturnsAheadOfALongPass) {
-  constexpr uint32_t kLastBlock = 4096;
-  const RawRequest request = make_write(kLastBlock, take_version(), 'z');
-  write({0}, request, false);
-  write({1}, request);
+// Target 0 rejoins with an acknowledged, unsettled write, which its pass reaches after 16 s.
+class LongRejoinTest : public RecoveryTest {
+ protected:
+  static constexpr uint32_t kFirstBlock = 4096;
+
+  // A `content` of 0 is a discard.
+  void rejoin_after_write(char content, uint32_t block_count = 1) {
+    write({0, 1}, make_write(kFirstBlock, take_version(), 'o', block_count));
+    const RawRequest request = make_write(kFirstBlock, take_version(), content, block_count);
+    write({0}, request, false);
+    write({1}, request);
+    crash_target(0);
+    fill_blocks({1}, kFirstBlock, 'a');
+    targets[0]->options.max_recovery_mib_per_second = 1;
+    rejoin();
+  }
+  void rejoin() {
+    start_target(0);
+    activate_epoch({{1}, {0, record.epoch() + 1}});
+  }
+  bool is_write_restored_during_pass(uint32_t block_count = 1) {
+    permit_copy(0);
+    EXPECT_FALSE(wait_for_copy(0, 3s));
+    std::vector<uint32_t> blocks(block_count);
+    std::iota(blocks.begin(), blocks.end(), kFirstBlock);
+    return read_blocks(0, blocks) == read_blocks(1, blocks);
+  }
+};
+
+TEST_F(LongRejoinTest, DroppedBlockReturnsAheadOfThePass) {
+  rejoin_after_write('z');
+  EXPECT_TRUE(is_write_restored_during_pass());
+  EXPECT_EQ(read_block(0, kFirstBlock), "z");
+}
+
+using KnownIssueOfLongRejoin = LongRejoinTest;
+
+TEST_F(KnownIssueOfLongRejoin, LargeWriteReturnsAheadOfThePass) {
+  rejoin_after_write('z', kMaxDataBlockCount);
+  const bool is_restored = is_write_restored_during_pass(kMaxDataBlockCount);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_restored), "is_restored");
+}
+
+TEST_F(KnownIssueOfLongRejoin, DiscardReturnsAheadOfThePass) {
+  rejoin_after_write(0);
+  const bool is_restored = is_write_restored_during_pass();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_restored), "is_restored");
+}
+
+TEST_F(KnownIssueOfLongRejoin, BlockReturnsAheadOfThePassAfterASecondRestart) {
+  rejoin_after_write('z');
+  simulation.run_for(100ms);
   crash_target(0);
-  fill_blocks({1}, kLastBlock, 'a');
-  targets[0]->options.max_recovery_mib_per_second = 1;
-  start_target(0);
-  activate_epoch({{1}, {0, record.epoch() + 1}});
-  permit_copy(0);
-  EXPECT_FALSE(wait_for_copy(0, 3s));
-  EXPECT_EQ(read_block(0, kLastBlock), "z");
+  rejoin();
+  const bool is_restored = is_write_restored_during_pass();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_restored), "is_restored");
 }
 
 }  // namespace
