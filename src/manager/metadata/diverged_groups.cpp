@@ -78,7 +78,8 @@ Status check_unlisted_margins(const std::vector<ReportedRecord>& reports,
     return make_error(
         ErrorCode::kBusy,
         "group {} may have later writes on drives that a recovery by an earlier release has missed ({}); "
-        "to keep those writes, take out the group's other drives before you pass --allow-missing-targets; "
+        "to keep those writes, take out the group's other drives before you pass --allow-missing-targets, "
+        "but only if the missed drives served last, because former replicas would return old data; "
         "with both sets present, that option deletes the missed replicas of all such groups",
         report.record->group_id(), fmt::join(drives, ", "));
   }
