@@ -8,6 +8,7 @@ Another client read A and wrote B. The host's resend succeeded: reads returned A
 **Cause.** The new process identified the peer as the highest process id that had the socket, so the records ended with the helper.
 
 **Fix.** If another process of the session has the same TCP socket, no exit confirms anything.
+The first version searched only for unknown programs. A second tester lost the write again with a host that had loaded libnbd, and with a child that ran `qemu-io`.
 
 **Not fixed.** The search misses a helper that has called `setsid`. Searching all processes for each queue could outlast the 500 ms that it has.
 

@@ -12,3 +12,5 @@ The test sends its write after about 45 ms. By reading, the remainder was rounde
 **Test.** `NbdTest.OnlyASmallRequestAfterABacklogGetsATimeoutOfItsOwn`. The cluster test is unchanged.
 
 **Cost.** A small request that really waited in its client can take 12 s instead of 10 s.
+A tester, which is a model, found that 384 MiB of reads in those 100 ms fail in batches, the last after 12.5 s. They used to fail at once.
+That is open, with no attempt: `test_large_reads_just_after_a_backlog_share_one_timeout` is expected to fail.

@@ -11,4 +11,5 @@ The daemon then applied A, in about half of 300 rounds with no fault.
 
 **Test.** `ResendTest.WriteOfAClosedConnectionDoesNotReplaceThatOfAnEndedOne`.
 
-**Cost.** One system call for each write of a socket client, once the export has had a second connection or a planned restart. It was not measured.
+**Cost.** One system call for each write of a socket client, once the export has had a second connection or a planned restart. It does not show in fio's 4 KiB writes over NBD.
+In four alternating runs on tmpfs, depth 32 gave 49,700 to 53,800 IOPS against 47,000 to 48,900 at commit 7ba0b0d, and depth 1 gave 6,400 to 8,700 against 6,900 to 8,500.

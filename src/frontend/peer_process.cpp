@@ -94,6 +94,11 @@ std::optional<PeerKind> find_kind_by_name(int process_id) {
 
 PeerProcess::PeerProcess(int process_id, uint64_t tcp_inode)
     : process_id_(process_id), tcp_inode_(tcp_inode), kind_(identify_program()) {
+  // A relay can have one process for each direction. libnbd cannot be split in that way, but the owner of a
+  // TCP socket can be any program that has inherited it.
+  if (ends_with_process(kind_) && (program_ == Program::kOther || tcp_inode != 0) &&
+      shares_socket_with_relay(process_id, tcp_inode))
+    kind_ = PeerKind::kNbdClient;
   // A Unix socket that has not been accepted yet has no peer. An NVMe host has had time for that.
   if (tcp_inode == 0) descriptor_count_.reset();
 }
@@ -114,11 +119,7 @@ PeerKind PeerProcess::identify_program() {
   } else {
     program_ = image_.uses_libnbd ? Program::kLibnbd : Program::kOther;
   }
-  const PeerKind kind = inspect_channels().value_or(PeerKind::kUnknown);
-  // A relay can have one process for each direction. libnbd cannot be split in that way.
-  const bool is_relay = kind == PeerKind::kDirectClient && program_ == Program::kOther &&
-                        shares_socket_with_relay(process_id_, tcp_inode_);
-  return is_relay ? PeerKind::kNbdClient : kind;
+  return inspect_channels().value_or(PeerKind::kUnknown);
 }
 
 std::optional<PeerKind> PeerProcess::inspect_channels() {

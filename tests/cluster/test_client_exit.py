@@ -227,10 +227,14 @@ def test_first_writes_of_many_connections_cost_about_as_much_as_later_ones(clust
 
 # Not strict: the daemon takes the highest process id, which is the host's if the ids have wrapped around.
 @pytest.mark.parametrize(
-    "calls_setsid",
-    [False, pytest.param(True, marks=known_issue("a child in another session counts as the host", False))],
+    "variant",
+    [
+        "plain",
+        "libnbd",
+        pytest.param("setsid", marks=known_issue("a child in another session counts as the host", False)),
+    ],
 )
-def test_exit_of_a_child_confirms_no_write_of_an_nvme_host(cluster, monkeypatch, calls_setsid):
+def test_exit_of_a_child_confirms_no_write_of_an_nvme_host(cluster, monkeypatch, variant):
     monkeypatch.setattr("queues.HOST_NQN", HOST_NQN)
     daemon = Daemon(cluster)
     port, subsystem_nqn = get_nvme_endpoint(daemon.attach(cluster.create_volume("volume"), mode="shared"))
@@ -238,10 +242,11 @@ def test_exit_of_a_child_confirms_no_write_of_an_nvme_host(cluster, monkeypatch,
     host = start_program(
         cluster,
         f"sys.modules['queues'].HOST_NQN = '{HOST_NQN}'",
+        f"if {variant == 'libnbd'}: import nbd",
         f"queues = connect_queues(types.SimpleNamespace(**{vars(server)}))",
         "queues[1].write(0, OLD_BLOCK)",
         "if os.fork() != 0: os.wait(); time.sleep(600)",
-        f"if {calls_setsid}: os.setsid()",
+        f"if {variant == 'setsid'}: os.setsid()",
         "os.write(1, b'%d ' % os.getpid())",
     )
     child_id = int(host.stdout_path.read_text().split()[0])
