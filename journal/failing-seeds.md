@@ -253,3 +253,7 @@ A seed replays only at its commit. The suffix D stands for `--destroy-data`.
 | 21000028380, 21000221769 | 42fa74f | healing | Product bug, as 10700095567D, with no damaged drive. The group of a deleted volume moved to one target, which a forced recovery then missed. | [open](missed-epoch-of-an-unused-group.md); `KnownIssueOfUnusedGroups` |
 | 21000350412 | 42fa74f | G7 | Mistake of the simulator, as 10500070858D. The reservation key 0xb10c451c44dd916d preceded the key 0. It also fails at e9f080d. | monitor unchanged; still fails |
 | 23000012110 | 7bf05b2 | healing | A target lost power 66 ms after an automatic salvage began, and the group waited for a confirmation. No data was lost. | not traced further |
+| 24000105413 | e9fca64 | G7 | The same message as 10500070858D, on an update with reservation keys. It also fails at 7bf05b2. | not traced |
+| 24000210973 | e9fca64 | G4 | The only complete copy was destroyed 137 ms after its mirror had rejoined, and the salvage listed a block as lost. It resembles [the window after a rejoin](dropped-blocks-without-a-copy-permission.md). It also fails at 7bf05b2. | not traced further |
+| 24500069266D | e9fca64 | healing | After a blank drive and damage on another, a block had no intact copy, and the simulated operator could not free space. It also fails at 7bf05b2. | not traced |
+| 24500072254D | e9fca64 | healing | An accepted clone had a replica and was lost, and all targets restarted. The manager waited with `restarted_voters`. It passes at 7bf05b2. | not traced further |
