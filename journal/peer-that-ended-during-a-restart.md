@@ -16,3 +16,5 @@ The records of an exited direct client now go before its session is restored, be
 A restart no longer hides [the defect of forked clients](exit-of-a-parent-confirmed-its-child.md).
 
 **A lead**, from reading: a relay that loses one of its two processes can count as a direct client. [Another lead](nbdkit-that-exited-during-a-restart.md) was a bug.
+
+**Still open**, with no test. A direct client that exits during its identification, just after the restart, still leaves the false `EIO`. The tester's script shows it on real processes.
