@@ -15,7 +15,7 @@ const
   L7_LOCK_CHECK: true;
   L8_RECORD_REPAIRS: true;
   L8_COMPLETE_RECORD: true;
-  L8_FORGET_AT_REJOIN: true;
+  L8_ERASE_AT_REJOIN: true;
   T7_HIGHER_VERSION: true;
 
   TOKENS_PER_EPOCH: 3;
@@ -336,7 +336,7 @@ ruleset excluded: 0..3 do
         if target.version > merged then merged := target.version; end;
       elsif id != excluded & target.epoch != epoch then
         target.version := 0;
-        if L8_FORGET_AT_REJOIN then clear target; end;
+        if L8_ERASE_AT_REJOIN then clear target; end;
       end;
     end; end;
     epoch := epoch + 1;

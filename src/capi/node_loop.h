@@ -8,7 +8,7 @@
 #include <thread>
 
 #include "capi/process_events.h"
-#include "client/client_node.h"
+#include "client/control/client_node.h"
 #include "config/cluster_config.h"
 #include "io/task_scope.h"
 #include "server/transport/cluster_transport.h"

@@ -28,7 +28,7 @@ class ProcessHook {
     // Returns once the thread holds no lock of any library, which a child would inherit.
     std::function<void()> pause;
     std::function<void()> resume;
-    // Stops the thread for good: after the last exit handler, or before OpenSSL's.
+    // Stops the thread permanently: after the last exit handler, or before OpenSSL's.
     std::function<void()> halt;
   };
 

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "client/attachment.h"
+#include "client/io/attachment.h"
 #include "frontend/operation_gate.h"
 
 namespace twinblock {

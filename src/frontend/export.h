@@ -5,7 +5,7 @@
 #include <string>
 #include <utility>
 
-#include "client/attachment.h"
+#include "client/io/attachment.h"
 #include "frontend/cancelled_requests.h"
 #include "frontend/client_process_watcher.h"
 #include "frontend/held_requests.h"
@@ -89,7 +89,7 @@ class Export {
   Task<Status> flush();
   Task<Result<pb::Reservation>> change_reservation(pb::ReservationRequest request);
   // Asks the manager for the volume's state. All calls in one manager outage share `timeout`, so that a
-  // client with a short request timeout does not resend for ever.
+  // client with a short request timeout does not resend indefinitely.
   Task<Status> refresh_volume_state(Duration timeout);
   // Succeeds if the manager states that nobody has fenced the attachment. It also works after close().
   Task<Status> confirm_attachment();

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "client/attachment.h"
+#include "client/io/attachment.h"
 #include "frontend/write_table.h"
 #include "io/synchronization.h"
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "client/attachment.h"
+#include "client/io/attachment.h"
 #include "io/task_scope.h"
 
 namespace twinblock {

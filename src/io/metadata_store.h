@@ -39,7 +39,7 @@ struct StoreFault {
 };
 
 // Durable key-value storage and leader election: SQLite, etcd or the simulator. The manager runs one call at
-// a time, apart from wait_until_deposed(). Any call may be cancelled.
+// a time, apart from wait_until_leadership_lost(). Any call may be cancelled.
 class MetadataStore {
  public:
   virtual ~MetadataStore() = default;
@@ -54,10 +54,10 @@ class MetadataStore {
   virtual Task<uint64_t> acquire_leadership(uint64_t minimum_term) = 0;
   // Ends the term. In the next elections, this manager lets the other managers go first.
   virtual void yield_leadership() {}
-  // Whether a standby may have taken over, although wait_until_deposed() has not returned yet.
+  // Whether a standby may have taken over, although wait_until_leadership_lost() has not returned yet.
   virtual bool is_lease_expired() const { return false; }
   // Returns when another manager has taken over, or the store has been unreachable for the lease time.
-  virtual Task<> wait_until_deposed() = 0;
+  virtual Task<> wait_until_leadership_lost() = 0;
   // A consistent snapshot that includes every commit of earlier terms.
   virtual Task<Result<std::map<std::string, std::string>>> load_all() = 0;
   // Applies the mutations in order, on condition that the term is still current; an empty list only checks

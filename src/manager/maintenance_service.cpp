@@ -81,11 +81,11 @@ Status check_removal(const Drive& drive, bool is_assumed_lost) {
     } else if (group->health == Health::kOk) {
       remedy =
           "it may hold the last intact copy of an unreadable block, so bring it back, or pass --assume-lost "
-          "if it is lost for good";
+          "if it is lost permanently";
     } else {
       remedy =
           "the group lacks a copy, so wait until `twinblock cluster wait` succeeds, or pass --assume-lost if "
-          "the drive is lost for good";
+          "the drive is lost permanently";
     }
     return make_error(ErrorCode::kBusy, "{} depends on drive {} of target {}; {}", describe_group(*group),
                       quote_text(drive.stored->path()), drive.target->get_name(), remedy);

@@ -53,7 +53,7 @@ Operation* Operation::find_blocker() const {
   return nullptr;
 }
 
-Task<> Operation::wait_for_turn() {
+Task<> Operation::wait_for_grant() {
   while (Operation* blocker = find_blocker()) co_await blocker->finish_waiters_.wait();
 }
 

@@ -50,7 +50,7 @@ class Operation {
   const std::optional<BlockRange>& get_range() const { return range_; }
   bool overlaps(const std::optional<BlockRange>& range) const;
   bool is_blocked() const { return find_blocker() != nullptr; }
-  Task<> wait_for_turn();
+  Task<> wait_for_grant();
   // Lets later operations proceed.
   void finish();
 

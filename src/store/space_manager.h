@@ -71,7 +71,7 @@ class SpaceManager {
   TimePoint repair_deadline_ = TimePoint::min();
   uint32_t awaited_zone_count_ = 0;  // The retained zones when repair_deadline_ was set, or 0 after progress.
   int idle_period_count_ = 0;
-  std::array<Semaphore, 3> admission_turns_;  // By SpaceClass.
+  std::array<Semaphore, 3> admission_permits_;  // By SpaceClass.
   WaitQueue checkpoint_requests_;
   WaitQueue backing_requests_;
   WaitQueue backing_results_;

@@ -1,4 +1,4 @@
-// The drive as an open store uses it: counts the IO, and fails for good after a failed write or once
+// The drive as an open store uses it: counts the IO, and fails permanently after a failed write or once
 // nearly all of it is unreadable.
 #pragma once
 

@@ -121,7 +121,7 @@ Task<Status> LeasedDrive::verify_ownership() {
   const bool may_have_request = !request.is_ok() || is_foreign(request);
   if (!is_request_erased() && owner.is_ok() && !is_foreign(owner)) {
     const Status status = co_await write_nonce(*drive_, NonceSlot::kTakeoverRequest, nonce_);
-    // Not kNoSpace: the failure is permanent, and SpaceAwaitingDrive would repeat each write for ever.
+    // Not kNoSpace: the failure is permanent, and SpaceAwaitingDrive would repeat each write indefinitely.
     if (!status.is_ok() && may_have_request)
       co_return make_error(ErrorCode::kIoError, "cannot refuse a takeover of its medium: {}", status);
     owner = co_await read_nonce(*drive_, NonceSlot::kTarget);

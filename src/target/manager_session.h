@@ -7,7 +7,7 @@
 
 #include "io/task_scope.h"
 #include "protocol/manager_connection.h"
-#include "target/data_server.h"
+#include "target/data/data_server.h"
 #include "target/deletion_records.h"
 #include "target/prober.h"
 #include "target/revision_voter.h"
@@ -75,7 +75,7 @@ class ManagerSession final : public ManagerReporter, private ManagerConnection::
   Task<> delete_volume(VolumeId volume_id);
   void apply_record(const pb::GroupRecord& record, bool is_active);
   void delete_replica(const pb::ReplicaDeletion& deletion);
-  void forget_group_if_retired(GroupId group_id);
+  void erase_group_if_retired(GroupId group_id);
   void report_silence(AttachmentId attachment_id);
   Task<> report_volume_inventory();
   TargetDrive* find_drive(const std::string& drive_uuid) const;

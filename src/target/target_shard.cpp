@@ -6,7 +6,7 @@
 
 #include "base/simulation_hooks.h"
 #include "io/task_scope.h"
-#include "target/data_server.h"
+#include "target/data/data_server.h"
 #include "target/manager_session.h"
 #include "target/replica.h"
 #include "target/target_drive.h"

@@ -61,7 +61,7 @@ class TargetShard {
   // A clean stop calls prepare_stop() on one shard of the target, and then seal() on all.
   // Moves the target's epochs away. Fails with kBusy if it holds a last in_sync copy for 10 s.
   virtual Task<Status> prepare_stop() = 0;
-  // Stops serving for good, and waits up to 2 s until the manager has the final commit sequences (E6).
+  // Stops serving permanently, and waits up to 2 s until the manager has the final commit sequences (E6).
   virtual Task<Status> seal() = 0;
 };
 

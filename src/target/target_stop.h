@@ -1,4 +1,4 @@
-// The clean stop of a shard. The planned stop moves the epochs away (R6). The seal closes admission for good,
+// The clean stop of a shard. The planned stop moves the epochs away (R6). The seal closes admission permanently,
 // drains the drives and stores their final commit sequences at the manager (E6).
 #pragma once
 

@@ -47,7 +47,7 @@ def terminate_leader(cluster, leader_id):
     cluster.send_signal(signal.SIGTERM, [leader_id])
 
 
-def depose_leader(cluster, leader_id):
+def revoke_leadership(cluster, leader_id):
     (standby_id,) = set(cluster.list_process_ids("manager")) - {leader_id}
     term_count = cluster.read_log(standby_id).count("begins term")
     cluster.pause(leader_id)
@@ -55,7 +55,7 @@ def depose_leader(cluster, leader_id):
     cluster.resume(leader_id)
 
 
-@pytest.mark.parametrize("end_term", [terminate_leader, depose_leader])
+@pytest.mark.parametrize("end_term", [terminate_leader, revoke_leadership])
 def test_change_without_a_reply_is_audited_when_its_term_ends(start_cluster, end_term):
     cluster = start_cluster(managers=2)
     cluster.serve(cluster.create_volume("data"), node="node-1")

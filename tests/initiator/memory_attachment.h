@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "client/attachment.h"
+#include "client/io/attachment.h"
 #include "io/synchronization.h"
 
 namespace twinblock {

@@ -11,8 +11,8 @@
 #include <fstream>
 #include <iostream>
 
-#include "client/mirror_client.h"
-#include "client/volume_verifier.h"
+#include "client/mirror/mirror_client.h"
+#include "client/mirror/volume_verifier.h"
 #include "scale/node_fleet.h"
 #include "scale/parallel.h"
 #include "server/process/process_support.h"

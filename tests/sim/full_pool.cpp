@@ -51,18 +51,18 @@ class FullPool final : public Extension {
     step_ = "deleting unknown volumes";
     TWINBLOCK_RETURN_IF_ERROR(delete_unknown_volumes());
     step_ = "filling the pool";
-    TargetNode& victim = choose_element(context_.random, cluster_.targets);
-    TWINBLOCK_RETURN_IF_ERROR(create_volumes(victim.get_name()));
+    TargetNode& fault_target = choose_element(context_.random, cluster_.targets);
+    TWINBLOCK_RETURN_IF_ERROR(create_volumes(fault_target.get_name()));
     TWINBLOCK_RETURN_IF_ERROR(fill_pool(node));
 
     step_ = "overwriting during the blocked rebuild";
-    victim.crash();
+    fault_target.crash();
     simulation_.run_for(15s);
     for (const auto& attachment : attachments_)
       TWINBLOCK_RETURN_IF_ERROR(simulation_.run_task(overwrite_last_block(*attachment)));
 
     step_ = "recovering with the returned target";
-    victim.start();
+    fault_target.start();
     TWINBLOCK_RETURN_IF_ERROR(cluster_.wait_for_status(is_healthy, 120s));
     for (const auto& attachment : attachments_) {
       TWINBLOCK_RETURN_IF_ERROR(simulation_.run_task(check_content(*attachment)));

@@ -45,7 +45,7 @@ class GrayFaults final : public Extension {
                               {&choose_element(random_, run_.cluster.targets).get_process()},
                               draw_boolean(random_, 0.3), duration);
     // Its half-written blocks need a repair between the mirrors.
-    if (run_.injector.provoke_trigger(Trigger::kWrite))
+    if (run_.injector.inject_trigger(Trigger::kWrite))
       run_.injector.stop_node(run_.injector.choose_client(), true);
     start_load(duration);
   }

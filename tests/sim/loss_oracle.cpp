@@ -274,13 +274,13 @@ bool LossOracle::may_be_refused(const history::Operation& operation, GroupId gro
 }
 
 bool LossOracle::may_hide_epoch(GroupId group_id) {
-  const auto is_doubtful = [this](const TargetNode& target) {
+  const auto is_unverified = [this](const TargetNode& target) {
     return damage_.has_lost_power(target) || has_failed(target);
   };
   const bool is_incomplete = has_missing_drive() || cluster_.has_forced_recovery;
   return damage_.is_metadata_replaced() &&
          (has_missing_drive(group_id) ||
-          std::ranges::count_if(cluster_.targets, is_doubtful) > (is_incomplete ? 0 : 1));
+          std::ranges::count_if(cluster_.targets, is_unverified) > (is_incomplete ? 0 : 1));
 }
 
 // R9: an intact in_sync replica of the last serving epoch completes an automatic salvage that has lost a
@@ -395,7 +395,7 @@ bool LossOracle::may_lack_majority() const {
   return 2 * failed_count >= get_min_voter_count();
 }
 
-bool LossOracle::may_doubt_metadata() const {
+bool LossOracle::may_have_unverified_metadata() const {
   // The target of a clone that the manager has accepted has lost a drive too, once the clone is removed.
   const auto has_accepted_clone = [this](const TargetNode& target) {
     return std::ranges::any_of(cluster_.metadata.content, [&](const auto& entry) {
@@ -421,7 +421,7 @@ bool LossOracle::may_doubt_metadata() const {
           std::ranges::any_of(cluster_.targets, std::bind_front(&DamageLog::has_lost_power, &damage_)));
 }
 
-bool LossOracle::may_doubt_proposal() const {
+bool LossOracle::may_have_unverified_proposal() const {
   const auto has_not_stayed_up = [this](const TargetNode& target) {
     return target.get_start_count() > 1 || has_failed(target);
   };
@@ -430,7 +430,7 @@ bool LossOracle::may_doubt_proposal() const {
           std::ranges::count_if(cluster_.targets, has_not_stayed_up) > 1);
 }
 
-bool LossOracle::may_be_forgotten(const pb::VolumeRecord& volume) {
+bool LossOracle::may_lose_record(const pb::VolumeRecord& volume) {
   const VolumeLayout layout(volume);
   const auto is_lost = [this](GroupId group_id) {
     // Not get_record(): the metadata of a second history may reuse the group id.

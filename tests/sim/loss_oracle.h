@@ -47,11 +47,11 @@ class LossOracle {
   // At least half of the voters have lost their drives.
   bool may_lack_majority() const;
   // One target has lost its drives, and another has lost power.
-  bool may_doubt_metadata() const;
+  bool may_have_unverified_metadata() const;
   // The same, but any restart of the other target counts.
-  bool may_doubt_proposal() const;
+  bool may_have_unverified_proposal() const;
   // Neither the metadata nor a replica describes it any more.
-  bool may_be_forgotten(const pb::VolumeRecord& volume);
+  bool may_lose_record(const pb::VolumeRecord& volume);
   // A drive that has been a replica of the group, or of any group, is erased, unusable or restored.
   bool has_missing_drive(GroupId group_id);
   bool has_missing_drive();

@@ -35,7 +35,7 @@ void FaultInjector::run_bursts(Duration duration) {
 // Takes a backup just before or between the commits of a failover, and restores it after later writes. The
 // managers then find the former replica, while the targets and clients that know more are late.
 void FaultInjector::restore_failover_backup() {
-  if (context_.scenario.damage_scope == DamageScope::kOneTarget || !provoke_trigger(Trigger::kWrite)) return;
+  if (context_.scenario.damage_scope == DamageScope::kOneTarget || !inject_trigger(Trigger::kWrite)) return;
   TargetNode& former_target = *focused_target_;
   const DiskSnapshots snapshots = clone_disks();
   stop_node(former_target, false, {}, 3s);

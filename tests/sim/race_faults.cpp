@@ -17,7 +17,7 @@ bool FaultInjector::wait_for_request(Trigger trigger, const ClientMachine& clien
 
 // T6: a write fails while it is in the network, and arrives between the read and the write of a later update.
 void FaultInjector::deliver_failed_write() {
-  if (!provoke_trigger(Trigger::kWrite)) return;
+  if (!inject_trigger(Trigger::kWrite)) return;
   ClientMachine& writer = *focused_client_;
   const Duration request_time = context_.scenario.get_request_time();
   spdlog::info("FAULT the requests of {} fail, and arrive during a later one", writer.get_name());
@@ -43,7 +43,7 @@ void FaultInjector::deliver_failed_write() {
 
 // R1: a rejoining replica copies a half-written block, and the replica that had it fails before R3 runs.
 void FaultInjector::copy_half_written_block() {
-  if (context_.scenario.damage_scope == DamageScope::kOneTarget || !provoke_trigger(Trigger::kWrite)) return;
+  if (context_.scenario.damage_scope == DamageScope::kOneTarget || !inject_trigger(Trigger::kWrite)) return;
   ClientMachine& writer = *focused_client_;
   TargetNode& lacking_target = *focused_target_;
   TargetNode& rejoining_target = choose_element(random_, cluster_.targets);
@@ -67,7 +67,7 @@ void FaultInjector::copy_half_written_block() {
 
 // E5: a replica that holds a block lock leaves and rejoins, while the others lose the lock and grant it anew.
 void FaultInjector::rejoin_with_lock() {
-  if (context_.scenario.damage_scope == DamageScope::kOneTarget || !provoke_trigger(Trigger::kLock)) return;
+  if (context_.scenario.damage_scope == DamageScope::kOneTarget || !inject_trigger(Trigger::kLock)) return;
   ClientMachine& writer = *focused_client_;
   TargetNode& leaving_target = *focused_target_;
   const Duration request_time = context_.scenario.get_request_time();

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "client/mirror_client.h"
+#include "client/mirror/mirror_client.h"
 #include "sim/loss_oracle.h"
 
 namespace twinblock::sim {

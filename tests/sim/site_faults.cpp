@@ -14,7 +14,7 @@ bool is_committing_data(const TargetNode& target) {
 
 // Often at a moment when it can tear commits on several targets.
 void FaultInjector::cut_all_power() {
-  if (draw_boolean(random_) && provoke_trigger(Trigger::kWrite)) {
+  if (draw_boolean(random_) && inject_trigger(Trigger::kWrite)) {
     context_.simulation.run_until(
         [this] { return std::ranges::count_if(cluster_.targets, is_committing_data) > 1; },
         4 * context_.scenario.get_request_time());

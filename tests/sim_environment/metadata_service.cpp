@@ -25,7 +25,7 @@ class SimulatedMetadataStore final : public MetadataStore {
     co_return term_;
   }
 
-  Task<> wait_until_deposed() override { return lease_tasks_.wait_for_all(); }
+  Task<> wait_until_leadership_lost() override { return lease_tasks_.wait_for_all(); }
 
   Task<Result<std::map<std::string, std::string>>> load_all() override {
     if (!co_await transfer_message(process_, service_.process_)) co_return make_unavailable_error();

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "client/client_node.h"
+#include "client/control/client_node.h"
 #include "frontend/daemon/daemon_platform.h"
 #include "frontend/daemon/nbd_names.h"
 #include "frontend/nvme_tcp/server.h"

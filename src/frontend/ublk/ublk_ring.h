@@ -12,7 +12,7 @@ namespace twinblock {
 //
 // Linux 6.12 deadlocks if it cancels a queue's commands while the serving thread can still run task work: the
 // thread receives a request after the driver has requeued the others, and the driver waits for that request
-// for ever, with the device's mutex held. So cancellation must start only once the thread is exiting:
+// indefinitely, with the device's mutex held. So cancellation must start only once the thread is exiting:
 //
 // - The event loop polls an epoll instance, never the ring itself. With a poll of a ring pending, a killed
 //   thread cancels all its commands before it is marked as exiting.

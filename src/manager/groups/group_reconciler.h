@@ -28,7 +28,7 @@ class GroupReconciler {
     node_witnesses_.handle_report(node, report);
   }
   void wake_due_groups();
-  void reconcile_woken_groups();
+  void reconcile_dirty_groups();
 
  private:
   // Calls `visit` for each assignment of the group on the shard.

@@ -14,7 +14,7 @@ void request_node_probes(ClusterState& state, Outbox& outbox) {
     for (auto& [id, node] : state.nodes) {
       if (node.attachments.empty() || !target.unreachable_reports.contains(node.name)) continue;
       for (const auto& [index, shard] : target.shards) {
-        if (!shard->is_silent) node.probed_shards.insert(shard->id);
+        if (!shard->is_unresponsive) node.probed_shards.insert(shard->id);
       }
       outbox.send_delta(node);
       prober_names.insert(node.name);

@@ -3,7 +3,7 @@
 #pragma once
 
 #include "manager/health/failure_detector.h"
-#include "manager/health/probe_panel.h"
+#include "manager/health/probe_coordinator.h"
 
 namespace twinblock::manager {
 
@@ -31,7 +31,7 @@ class SlowDriveDetector {
   ClusterState& state_;
   FailureDetector& detector_;
   Outbox& outbox_;
-  ProbePanel panel_;
+  ProbeCoordinator panel_;
 };
 
 }  // namespace twinblock::manager

@@ -387,13 +387,13 @@ void ClusterState::publish_volume(Volume& volume) {
 }
 
 void ClusterState::wake_group(Group& group) {
-  if (!std::exchange(group.is_woken, true)) woken_groups.push_back(&group);
+  if (!std::exchange(group.is_dirty, true)) dirty_groups.push_back(&group);
   request_round();
 }
 
 void ClusterState::wake_volume(Volume& volume) {
   volume.needs_reconciliation = true;
-  woken_volumes.insert(volume.get_id());
+  dirty_volumes.insert(volume.get_id());
   request_round();
 }
 
@@ -403,7 +403,7 @@ uint64_t get_extent_bytes(const pb::VolumeExtent& extent) {
   return get_column_bytes(extent) * extent.group_ids_size();
 }
 
-void remember_key(google::protobuf::RepeatedField<uint64_t>& keys, uint64_t key, int max_count) {
+void store_key(google::protobuf::RepeatedField<uint64_t>& keys, uint64_t key, int max_count) {
   if (keys.size() >= max_count) keys.erase(keys.begin());
   keys.Add(key);
 }

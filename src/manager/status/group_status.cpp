@@ -88,13 +88,13 @@ pb::ProblemCause classify_group(const ClusterState& state, const RebuildProgress
   if (group.health == Health::kOk)
     return is_stalled ? pb::PROBLEM_CAUSE_REBUILD_STALLED : pb::PROBLEM_CAUSE_NONE;
   const pb::GroupRecord& record = group.pending ? *group.pending : group.get_active();
-  const bool is_short =
+  const bool is_under_replicated =
       record.phase() == pb::GROUP_PHASE_SERVING && record.replicas_size() < group.get_copy_count();
-  if (is_short && !is_writable(record)) return pb::PROBLEM_CAUSE_GROUPS_UNWRITABLE;
+  if (is_under_replicated && !is_writable(record)) return pb::PROBLEM_CAUSE_GROUPS_UNWRITABLE;
   const int missing_count = std::max(group.get_copy_count() - group.count_running_copies(), 1);
   if (count_deferred_copies(group) >= missing_count && !has_permitted_copy(group))
     return pb::PROBLEM_CAUSE_REBUILD_DEFERRED;
-  if (is_short) return pb::PROBLEM_CAUSE_REBUILD_WITHOUT_TARGET;
+  if (is_under_replicated) return pb::PROBLEM_CAUSE_REBUILD_WITHOUT_TARGET;
   if (is_rebuild_blocked(group)) return pb::PROBLEM_CAUSE_REBUILD_WITHOUT_SPACE;
   if (state.is_suspicious() && !has_permitted_copy(group)) return pb::PROBLEM_CAUSE_MANAGER_ISOLATED;
   return is_stalled ? pb::PROBLEM_CAUSE_REBUILD_STALLED : pb::PROBLEM_CAUSE_REBUILDING;

@@ -142,7 +142,7 @@ pb::Load Inventory::get_target_load(const Target& target) const {
   pb::Load load;
   uint64_t traffic_bytes = 0;
   for (const auto& [index, shard] : target.shards) {
-    if (shard->is_silent) continue;
+    if (shard->is_unresponsive) continue;
     load.set_read_iops(load.read_iops() + shard->reads_per_second);
     load.set_write_iops(load.write_iops() + shard->writes_per_second);
     load.set_p99_us(std::max<uint64_t>(load.p99_us(), shard->heartbeat.p99_latency_us()));

@@ -52,7 +52,7 @@ std::map<std::string, ManagerReports> group_reports_by_manager(const ClusterStat
   std::map<std::string, ManagerReports> managers;
   for (const auto& [id, shard] : state.shards) {
     const auto session = observations.sessions.find(id);
-    if (shard.is_silent || session == observations.sessions.end()) continue;
+    if (shard.is_unresponsive || session == observations.sessions.end()) continue;
     for (const pb::ManagerLink& link : session->second.manager_links) {
       if (link.error_message().empty() && link.manager_name().empty()) continue;
       ManagerReports& reports = managers[names_by_address.at(link.address())];

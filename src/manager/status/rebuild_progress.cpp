@@ -123,7 +123,7 @@ pb::RebuildStatus RebuildProgress::get_status() const {
   status.set_copied_bytes(copied_bytes_);
   if (samples_.empty()) return status;
   for (const auto& [id, shard] : state_.shards) {
-    if (!shard.is_silent)
+    if (!shard.is_unresponsive)
       status.set_bytes_per_second(status.bytes_per_second() + shard.copied_bytes_per_second);
   }
   const std::chrono::duration<double> window = state_.get_time() - samples_.front().time;

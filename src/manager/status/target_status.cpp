@@ -42,7 +42,7 @@ constexpr DriveFault kDriveFaults[] = {
 };
 
 DriveState get_drive_state(const Drive& drive, TimePoint now) {
-  if (drive.shard == nullptr || drive.shard->is_silent) return DriveState::kDown;
+  if (drive.shard == nullptr || drive.shard->is_unresponsive) return DriveState::kDown;
   if (drive.is_stopped()) return DriveState::kStopped;
   if (drive.report.health() == pb::DRIVE_HEALTH_HUNG || now < drive.excluded_until) return DriveState::kHung;
   if (drive.report.health() != pb::DRIVE_HEALTH_OK) return DriveState::kFailed;
@@ -278,7 +278,7 @@ class TargetInspector {
       (*status_.add_drives() = drive).set_dependent_group_count(0);
       add_drive_problems(drive, nullptr);
     }
-    if (shard.is_silent) return;
+    if (shard.is_unresponsive) return;
     cluster_.set_replica_reads_per_second(cluster_.replica_reads_per_second() + shard.reads_per_second);
     cluster_.set_replica_writes_per_second(cluster_.replica_writes_per_second() + shard.writes_per_second);
     cluster_.set_p99_latency_us(std::max(cluster_.p99_latency_us(), heartbeat.p99_latency_us()));
@@ -303,7 +303,7 @@ class TargetInspector {
 }  // namespace
 
 TargetState get_target_state(const Target& target, TimePoint now) {
-  if (std::ranges::all_of(target.shards, [](const auto& shard) { return shard.second->is_silent; }))
+  if (std::ranges::all_of(target.shards, [](const auto& shard) { return shard.second->is_unresponsive; }))
     return TargetState::kDown;
   DriveList drives;
   for (const auto& [uuid, drive] : target.drives) {

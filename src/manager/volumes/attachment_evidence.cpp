@@ -27,7 +27,7 @@ Task<Status> wait_for_complete_attachment_list(ClusterState& state, std::shared_
     co_return make_error(
         ErrorCode::kUnavailable,
         "volume {} may have an attachment that only {} know, which have not reported to this "
-        "leader; bring them back, or run `twinblock volume salvage` if they are lost for good",
+        "leader; bring them back, or run `twinblock volume salvage` if they are lost permanently",
         volume->get_name(), fmt::join(names, ", "));
   }
   co_return Status();

@@ -67,7 +67,7 @@ class AttachmentRegistry {
   std::set<AttachmentId> unbound_attachments_;  // Those that silence can fence.
   std::set<AttachmentId> unclaimed_attachments_;
   // Unbound or silent since update_abandoned_attachments() last found their nodes alive.
-  std::set<AttachmentId> unheard_attachments_;
+  std::set<AttachmentId> unresponsive_attachments_;
   std::map<SessionId, TimePoint> answered_query_times_;  // By shard.
   std::map<std::string, NodeAttachments> attachments_by_node_name_;
   std::map<VolumeId, TimePoint> eviction_request_times_;

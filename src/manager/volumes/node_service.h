@@ -1,5 +1,5 @@
 // The requests of client nodes. Each is idempotent, because a node repeats it to the next leader.
-// client/attach_call.h explains why an attach that has failed has no later effect.
+// client/control/attach_call.h explains why an attach that has failed has no later effect.
 #pragma once
 
 #include "manager/state/cluster_state.h"

@@ -21,7 +21,7 @@ class VolumeReconciler {
   // A shard forgets its repairs when it registers.
   void restart_repairs(SessionId id);
   void retry_failed_repairs();
-  void reconcile_woken_volumes();
+  void reconcile_dirty_volumes();
   // Call before the volume is removed.
   void cancel_fence(Volume& volume);
 

@@ -75,7 +75,7 @@ class SqliteStore final : public MetadataStore {
     }
   }
 
-  Task<> wait_until_deposed() override { co_await sleep_until(environment_, kNoDeadline); }
+  Task<> wait_until_leadership_lost() override { co_await sleep_until(environment_, kNoDeadline); }
 
   Task<Result<std::map<std::string, std::string>>> load_all() override {
     std::map<std::string, std::string> entries;

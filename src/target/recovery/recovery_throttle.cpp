@@ -15,7 +15,7 @@ constexpr double kDecreaseFactor = 0.8;
 constexpr double kIncreaseFactor = 1.1;
 constexpr double kIdleIncreaseFactor = 2;
 
-Task<> hold_start_turn(Environment& environment, [[maybe_unused]] Semaphore::Permit turn) {
+Task<> hold_start_permit(Environment& environment, [[maybe_unused]] Semaphore::Permit turn) {
   co_await sleep_for(environment, RecoveryThrottle::kStartInterval);
 }
 
@@ -35,8 +35,8 @@ void RecoveryThrottle::update_baseline(Duration p99_latency) {
   slow_latency_ = std::max(kLatencyGoal, 2 * baseline_latency_);
 }
 
-Task<> RecoveryThrottle::wait_for_start_turn(TaskScope& copy_scope) {
-  copy_scope.spawn(hold_start_turn(environment_, co_await start_turn_.acquire()));
+Task<> RecoveryThrottle::wait_for_start_permit(TaskScope& copy_scope) {
+  copy_scope.spawn(hold_start_permit(environment_, co_await start_permit_.acquire()));
 }
 
 Task<> RecoveryThrottle::acquire(int64_t cost_bytes, uint32_t priority) {

@@ -33,7 +33,7 @@ class RecoveryThrottle final : private Runnable {
 
   // Spaces the starts of the copies to this drive, because each may need a TLS handshake, which occupies both
   // shards for about 2 ms. The next copy starts after kStartInterval, or once `copy_scope` is destroyed.
-  Task<> wait_for_start_turn(TaskScope& copy_scope);
+  Task<> wait_for_start_permit(TaskScope& copy_scope);
   // Waits for the budget. Lower priorities go first.
   Task<> acquire(int64_t cost_bytes, uint32_t priority);
   // Corrects an estimated cost. `cost_bytes` may be negative.
@@ -67,7 +67,7 @@ class RecoveryThrottle final : private Runnable {
   TimePoint next_grant_time_;
   TimePoint timer_deadline_;
   IntrusiveList<Request> requests_;
-  Semaphore start_turn_{environment_, 1};
+  Semaphore start_permit_{environment_, 1};
   Timer timer_{*this};
   Callback grant_callback_{[this] { grant_request(); }};
   Timer deferral_timer_{grant_callback_};

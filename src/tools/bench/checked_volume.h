@@ -2,7 +2,7 @@
 
 #include <memory>
 
-#include "client/attachment.h"
+#include "client/io/attachment.h"
 #include "tools/bench/shared_state.h"
 
 namespace twinblock::bench {

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "client/attachment.h"
+#include "client/io/attachment.h"
 
 namespace twinblock::bench {
 namespace {

@@ -277,7 +277,7 @@ void add_exec_option(CLI::App& command, MaintenanceOptions& options, const std::
 void add_assume_lost_flag(CLI::App& command, MaintenanceOptions& options) {
   command.add_flag(
       "--assume-lost", options.is_assumed_lost,
-      "State that it is lost for good, and give up the former replicas that a group still needs");
+      "State that it is lost permanently, and give up the former replicas that a group still needs");
 }
 
 void add_wait_options(CLI::App& command, MaintenanceOptions& options) {

@@ -3,7 +3,7 @@
 #include <unistd.h>
 
 #include "base/address.h"
-#include "client/client_node.h"
+#include "client/control/client_node.h"
 #include "server/transport/cluster_transport.h"
 
 namespace twinblock {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "client/client_node.h"
+#include "client/control/client_node.h"
 
 namespace twinblock::history {
 

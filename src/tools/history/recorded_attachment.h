@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "base/latency_histogram.h"
-#include "client/client_node.h"
+#include "client/control/client_node.h"
 #include "tools/history/recorder.h"
 
 namespace twinblock::history {

@@ -12,13 +12,13 @@ constexpr double kRunFraction = 0.25;
 
 class FrontEndFaults final : public Extension {
  public:
-  struct Victim {
+  struct FaultTarget {
     FrontEndMachine& machine;
     HostSession& session;
   };
   struct FaultKind {
     const char* name;
-    Task<> (FrontEndFaults::*inject)(Victim);
+    Task<> (FrontEndFaults::*inject)(FaultTarget);
   };
   static std::span<const FaultKind> get_fault_kinds();
 
@@ -68,8 +68,8 @@ class FrontEndFaults final : public Extension {
       spdlog::info("FAULT {} for attachment {} of {}", kind.name, to_integer(session->get_host().get_id()),
                    machine.get_client().get_name());
       context_.count_event(fmt::format("fault.{}", kind.name));
-      const Victim victim{machine, *session};
-      co_await (this->*kind.inject)(victim);
+      const FaultTarget fault_target{machine, *session};
+      co_await (this->*kind.inject)(fault_target);
       co_await run_bursts();
     }
   }
@@ -96,22 +96,22 @@ class FrontEndFaults final : public Extension {
   }
 
   // Starts requests, and returns while they are likely to be in the daemon.
-  Task<> start_requests(Victim victim) {
+  Task<> start_requests(FaultTarget fault_target) {
     if (draw_boolean(random_)) {
       const Duration duration = draw_duration(random_, 8 * request_time_, 800ms);
       for (const TargetNode* target : injector_.choose_targets()) {
-        context_.simulation.get_fabric().stall_connections(victim.machine.get_client().get_process(),
+        context_.simulation.get_fabric().stall_connections(fault_target.machine.get_client().get_process(),
                                                            target->get_process(), duration);
       }
     }
-    for (uint64_t count = 1 + random_.draw_below(3); count > 0; --count) victim.session.start_burst();
+    for (uint64_t count = 1 + random_.draw_below(3); count > 0; --count) fault_target.session.start_burst();
     co_await sleep_for(process_, draw_duration(random_, request_time_ / 2, 4 * request_time_));
   }
 
-  void stall_connections(Victim victim, Duration duration) {
-    injector_.exclude_time(victim.machine.get_client(), duration);
+  void stall_connections(FaultTarget fault_target, Duration duration) {
+    injector_.exclude_time(fault_target.machine.get_client(), duration);
     const Side receiver = draw_boolean(random_, 0.7) ? Side::kHost : Side::kDaemon;
-    const auto connections = victim.session.get_host().list_connections();
+    const auto connections = fault_target.session.get_host().list_connections();
     const size_t chosen_index = random_.draw_below(connections.size());
     for (size_t index = 0; index < connections.size(); ++index) {
       if (index != chosen_index && draw_boolean(random_)) continue;
@@ -123,14 +123,14 @@ class FrontEndFaults final : public Extension {
   }
 
   // Delays replies, R2T data or commands, often beyond the host's timeouts.
-  Task<> stall_host(Victim victim) {
-    stall_connections(victim, draw_duration(random_, 500ms, 8s));
-    co_await start_requests(victim);
+  Task<> stall_host(FaultTarget fault_target) {
+    stall_connections(fault_target, draw_duration(random_, 500ms, 8s));
+    co_await start_requests(fault_target);
   }
 
-  Task<> cut_connection(Victim victim) {
-    co_await start_requests_or_lose_replies(victim);
-    Host& host = victim.session.get_host();
+  Task<> cut_connection(FaultTarget fault_target) {
+    co_await start_requests_or_lose_replies(fault_target);
+    Host& host = fault_target.session.get_host();
     const auto connections = host.list_connections();
     if (host.has_nvme_commands() && !connections.empty() && draw_boolean(random_, 0.3)) {
       choose_element(random_, connections)->reset_daemon_end();
@@ -140,79 +140,79 @@ class FrontEndFaults final : public Extension {
   }
 
   // The user removes the device under load, which fails its requests, and later detaches the volume.
-  Task<> disconnect_host(Victim victim) {
-    co_await start_requests(victim);
-    co_await remove_host(victim);
+  Task<> disconnect_host(FaultTarget fault_target) {
+    co_await start_requests(fault_target);
+    co_await remove_host(fault_target);
   }
 
   // The daemon then finds the close together with the commands and with the replies of the targets.
-  Task<> disconnect_from_paused_daemon(Victim victim) {
-    co_await start_requests(victim);
-    injector_.pause_node(victim.machine.get_client(), 64 * request_time_);
-    co_await remove_host(victim);
+  Task<> disconnect_from_paused_daemon(FaultTarget fault_target) {
+    co_await start_requests(fault_target);
+    injector_.pause_node(fault_target.machine.get_client(), 64 * request_time_);
+    co_await remove_host(fault_target);
   }
 
-  Task<> remove_host(Victim victim) {
-    victim.session.end_session(false);
+  Task<> remove_host(FaultTarget fault_target) {
+    fault_target.session.end_session(false);
     co_await run_bursts();
     co_await sleep_for(process_, draw_duration(random_, 10ms, 2s));
-    victim.machine.detach_volume(victim.session.get_volume_name());
+    fault_target.machine.detach_volume(fault_target.session.get_volume_name());
   }
 
-  Task<> start_requests_or_lose_replies(Victim victim) {
-    if (draw_boolean(random_)) co_return co_await start_requests(victim);
-    co_await stall_host(victim);
+  Task<> start_requests_or_lose_replies(FaultTarget fault_target) {
+    if (draw_boolean(random_)) co_return co_await start_requests(fault_target);
+    co_await stall_host(fault_target);
     co_await run_bursts();
   }
 
-  Task<> detach_volume(Victim victim) {
-    co_await start_requests_or_lose_replies(victim);
-    victim.machine.detach_volume(victim.session.get_volume_name());
+  Task<> detach_volume(FaultTarget fault_target) {
+    co_await start_requests_or_lose_replies(fault_target);
+    fault_target.machine.detach_volume(fault_target.session.get_volume_name());
   }
 
-  Task<> stop_daemon(Victim victim) {
-    co_await start_requests_or_lose_replies(victim);
-    victim.machine.stop_daemon();
+  Task<> stop_daemon(FaultTarget fault_target) {
+    co_await start_requests_or_lose_replies(fault_target);
+    fault_target.machine.stop_daemon();
   }
 
-  Task<> restart_daemon(Victim victim) {
+  Task<> restart_daemon(FaultTarget fault_target) {
     // Longer than the drain limit.
-    if (draw_boolean(random_, 0.2)) stall_connections(victim, 17s);
-    co_await start_requests(victim);
-    victim.machine.restart_daemon();
+    if (draw_boolean(random_, 0.2)) stall_connections(fault_target, 17s);
+    co_await start_requests(fault_target);
+    fault_target.machine.restart_daemon();
   }
 
-  Task<> crash_daemon(Victim victim) {
-    co_await start_requests_or_lose_replies(victim);
-    injector_.stop_node(victim.machine.get_client(), false);
+  Task<> crash_daemon(FaultTarget fault_target) {
+    co_await start_requests_or_lose_replies(fault_target);
+    injector_.stop_node(fault_target.machine.get_client(), false);
   }
 
-  Task<> reuse_socket(Victim victim) {
-    co_await crash_daemon(victim);
-    victim.machine.draw_command_line();
+  Task<> reuse_socket(FaultTarget fault_target) {
+    co_await crash_daemon(fault_target);
+    fault_target.machine.draw_command_line();
   }
 
-  Task<> fence_export(Victim victim) {
-    co_await start_requests_or_lose_replies(victim);
+  Task<> fence_export(FaultTarget fault_target) {
+    co_await start_requests_or_lose_replies(fault_target);
     injector_.spawn_admin_task(
-        injector_.fence_node(find_volume(victim), victim.machine.get_client().get_name()));
+        injector_.fence_node(find_volume(fault_target), fault_target.machine.get_client().get_name()));
     co_await run_bursts();
-    if (draw_boolean(random_)) victim.session.get_host().cut_connection();
+    if (draw_boolean(random_)) fault_target.session.get_host().cut_connection();
   }
 
-  const VolumeScenario& find_volume(Victim victim) const {
-    return *std::ranges::find(context_.scenario.volumes, victim.session.get_volume_name(),
+  const VolumeScenario& find_volume(FaultTarget fault_target) const {
+    return *std::ranges::find(context_.scenario.volumes, fault_target.session.get_volume_name(),
                               &VolumeScenario::name);
   }
 
-  Task<> change_reservation(Victim victim, Attachment& attachment, pb::ReservationAction action,
+  Task<> change_reservation(FaultTarget fault_target, Attachment& attachment, pb::ReservationAction action,
                             uint64_t current_key, uint64_t other_key = 0) {
     pb::ReservationRequest request;
     request.set_action(action);
     request.set_type(pb::RESERVATION_TYPE_WRITE_EXCLUSIVE);
     request.set_current_key(current_key);
     request.set_other_key(other_key);
-    return victim.machine.get_client().get_reservations().execute_command(attachment, request);
+    return fault_target.machine.get_client().get_reservations().execute_command(attachment, request);
   }
 
   std::unique_ptr<ClientNode> create_other_node() {
@@ -228,22 +228,22 @@ class FrontEndFaults final : public Extension {
   }
 
   // Another node attaches, reads and writes while the resends of completed writes wait for the targets.
-  Task<> attach_during_resend(Victim victim) {
-    if (victim.session.get_host().get_mode() != pb::ATTACHMENT_MODE_SHARED) co_return;
+  Task<> attach_during_resend(FaultTarget fault_target) {
+    if (fault_target.session.get_host().get_mode() != pb::ATTACHMENT_MODE_SHARED) co_return;
     const Duration duration = std::min<Duration>(200ms + 64 * request_time_, 3s);
-    injector_.exclude_time(victim.machine.get_client(), duration);
-    for (const auto& connection : victim.session.get_host().list_connections())
+    injector_.exclude_time(fault_target.machine.get_client(), duration);
+    for (const auto& connection : fault_target.session.get_host().list_connections())
       connection->stall_delivery(Side::kHost, duration);
-    victim.session.start_burst();
+    fault_target.session.start_burst();
     co_await sleep_for(process_, duration / 4);
     for (TargetNode& target : components_.cluster.targets) {
-      context_.simulation.get_fabric().stall_connections(victim.machine.get_client().get_process(),
+      context_.simulation.get_fabric().stall_connections(fault_target.machine.get_client().get_process(),
                                                          target.get_process(), duration);
     }
-    victim.session.get_host().cut_connection();
+    fault_target.session.get_host().cut_connection();
     co_await sleep_for(process_, duration / 4);
     const auto node = create_other_node();
-    const auto recorded = co_await attach_other_node(*node, find_volume(victim));
+    const auto recorded = co_await attach_other_node(*node, find_volume(fault_target));
     if (!recorded.is_ok()) co_return;
     history::BlockValue value{};
     for (const auto kind : {history::OperationKind::kRead, history::OperationKind::kWrite})
@@ -255,30 +255,30 @@ class FrontEndFaults final : public Extension {
   }
 
   // Another node preempts and aborts while commands wait in the daemon, reads, and gives the access back.
-  Task<> preempt_and_abort(Victim victim) {
-    const VolumeScenario& volume = find_volume(victim);
+  Task<> preempt_and_abort(FaultTarget fault_target) {
+    const VolumeScenario& volume = find_volume(fault_target);
     if (volume.use != VolumeUse::kReservations) co_return;
     const auto node = create_other_node();
     const auto recorded = co_await attach_other_node(*node, volume);
     if (!recorded.is_ok()) co_return;
     Attachment& attachment = (*recorded)->get_attachment();
-    Host& host = victim.session.get_host();
-    victim.machine.get_client().get_reservations().add_export(host.get_id());
-    const uint64_t victim_key = victim.machine.get_client_index() + 1;
+    Host& host = fault_target.session.get_host();
+    fault_target.machine.get_client().get_reservations().add_export(host.get_id());
+    const uint64_t fault_target_key = fault_target.machine.get_client_index() + 1;
     constexpr uint64_t kKey = 100;
-    co_await change_reservation(victim, attachment, pb::RESERVATION_ACTION_REGISTER, 0, kKey);
-    co_await change_reservation(victim, attachment, pb::RESERVATION_ACTION_CLEAR, kKey);
-    co_await change_reservation(victim, attachment, pb::RESERVATION_ACTION_REGISTER, 0, kKey);
-    co_await change_reservation(victim, host, pb::RESERVATION_ACTION_REGISTER, 0, victim_key);
-    co_await change_reservation(victim, host, pb::RESERVATION_ACTION_ACQUIRE, victim_key);
-    if (draw_boolean(random_, 0.7)) stall_connections(victim, draw_duration(random_, 200ms, 2s));
-    co_await start_requests(victim);
+    co_await change_reservation(fault_target, attachment, pb::RESERVATION_ACTION_REGISTER, 0, kKey);
+    co_await change_reservation(fault_target, attachment, pb::RESERVATION_ACTION_CLEAR, kKey);
+    co_await change_reservation(fault_target, attachment, pb::RESERVATION_ACTION_REGISTER, 0, kKey);
+    co_await change_reservation(fault_target, host, pb::RESERVATION_ACTION_REGISTER, 0, fault_target_key);
+    co_await change_reservation(fault_target, host, pb::RESERVATION_ACTION_ACQUIRE, fault_target_key);
+    if (draw_boolean(random_, 0.7)) stall_connections(fault_target, draw_duration(random_, 200ms, 2s));
+    co_await start_requests(fault_target);
     // An NBD client cannot hold a reservation, so it loses its access when another node acquires one.
     const pb::ReservationAction action =
         host.has_nvme_commands() ? pb::RESERVATION_ACTION_PREEMPT_AND_ABORT : pb::RESERVATION_ACTION_ACQUIRE;
-    co_await change_reservation(victim, attachment, action, kKey, victim_key);
+    co_await change_reservation(fault_target, attachment, action, kKey, fault_target_key);
     std::ignore = co_await history::read_working_set(**recorded, context_.scenario.workload);
-    co_await change_reservation(victim, attachment, pb::RESERVATION_ACTION_CLEAR, kKey);
+    co_await change_reservation(fault_target, attachment, pb::RESERVATION_ACTION_CLEAR, kKey);
     std::ignore = co_await (*recorded)->detach();
   }
 

@@ -134,7 +134,7 @@ Task<bool> Host::wait_until_connected() {
   co_return !is_stopped_;
 }
 
-void Host::note_overlaps(const RequestPointer& request) {
+void Host::record_overlaps(const RequestPointer& request) {
   std::vector<RequestPointer>& writes = target_.observer.get_writes(target_.volume.name());
   std::erase_if(writes, [](const RequestPointer& other) { return other->result.has_value(); });
   for (const RequestPointer& other : writes) {
@@ -209,7 +209,7 @@ Task<> Host::wait_for_daemon_close(RequestPointer request) {
 }
 
 Task<Status> Host::execute_request(RequestPointer request) {
-  if (request->kind != OperationKind::kRead) note_overlaps(request);
+  if (request->kind != OperationKind::kRead) record_overlaps(request);
   std::optional<Status> status;
   Duration latency{};
   while (!status && can_resend(*request)) {

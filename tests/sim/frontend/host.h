@@ -146,7 +146,7 @@ class Host : public Attachment {
   // Returns false if the device is removed first.
   Task<bool> wait_for_connections(RequestPointer request, bool (*is_done)(const HostConnection&));
   Task<> wait_for_daemon_close(RequestPointer request);
-  void note_overlaps(const RequestPointer& request);
+  void record_overlaps(const RequestPointer& request);
   void check_continuity(const HostRequest& request, Status& status, Duration latency);
 
   bool is_stopped_ = false;

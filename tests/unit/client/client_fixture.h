@@ -4,8 +4,8 @@
 
 #include <deque>
 
-#include "client/client_node.h"
-#include "client/volume_verifier.h"
+#include "client/control/client_node.h"
+#include "client/mirror/volume_verifier.h"
 #include "manager/manager.h"
 #include "protocol/manager_connection.h"
 #include "sim_environment/metadata_service.h"

@@ -79,7 +79,7 @@ TEST_F(FencedWriteTest, TimesOutIfNoManagerConfirmsTheFence) {
   EXPECT_EQ(wait_for(status), ErrorCode::kTimeout);
 }
 
-TEST_F(FencedWriteTest, CheckFindsAFenceThatTheNodeHasNotHeardOf) {
+TEST_F(FencedWriteTest, CheckFindsAFenceThatTheNodeHasNotReceived) {
   Client& writer = attach(kExclusive);
   EXPECT_EQ(wait_for(start_io(writer.volume->check_attachment())), ErrorCode::kOk);
   fabric_.partition(writer.process, manager_process_);

@@ -1,4 +1,4 @@
-#include "client/load_meter.h"
+#include "client/control/load_meter.h"
 
 #include <gtest/gtest.h>
 

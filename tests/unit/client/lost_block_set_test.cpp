@@ -1,4 +1,4 @@
-#include "client/lost_block_set.h"
+#include "client/io/lost_block_set.h"
 
 #include <gtest/gtest.h>
 

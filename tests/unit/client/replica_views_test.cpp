@@ -1,4 +1,4 @@
-#include "client/replica_views.h"
+#include "client/mirror/replica_views.h"
 
 #include <gtest/gtest.h>
 

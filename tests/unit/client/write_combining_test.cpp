@@ -1,4 +1,4 @@
-#include "target/write_combiner.h"
+#include "target/data/write_combiner.h"
 #include "unit/client/client_fixture.h"
 
 namespace twinblock {

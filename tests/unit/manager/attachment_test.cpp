@@ -37,7 +37,7 @@ TEST_F(AttachmentTest, ModesConflictAsDocumented) {
 }
 
 // The manager returns on a backup from before the attach of node a, which only the two replicas know.
-class ForgottenAttachmentTest : public MirrorFixture {
+class UnrecordedAttachmentTest : public MirrorFixture {
  protected:
   void SetUp() override {
     start(5);
@@ -55,11 +55,11 @@ class ForgottenAttachmentTest : public MirrorFixture {
   }
 };
 
-TEST_F(ForgottenAttachmentTest, FenceIsNotReported) {
+TEST_F(UnrecordedAttachmentTest, FenceIsNotReported) {
   EXPECT_EQ(run_admin(kFenceRequest).get_code(), ErrorCode::kTimeout);
 }
 
-TEST_F(ForgottenAttachmentTest, ConflictingAttachmentIsNotGranted) {
+TEST_F(UnrecordedAttachmentTest, ConflictingAttachmentIsNotGranted) {
   EXPECT_EQ(attach(add_node("b"), "EXCLUSIVE", "preempt: true").get_code(), ErrorCode::kTimeout);
 }
 

@@ -104,7 +104,7 @@ TEST(SimulatedDiskTest, PowerLossTearsOnlyWritesThatAreNotDurable) {
   EXPECT_EQ(count_ones(32768), 16384);
 }
 
-TEST(SimulatedMetadataTest, StandbyDeposesPausedLeader) {
+TEST(SimulatedMetadataTest, StandbyReplacesPausedLeader) {
   Simulation simulation;
   MetadataService service(simulation);
   Process& leader_process = simulation.add_process("manager-1");
@@ -115,7 +115,7 @@ TEST(SimulatedMetadataTest, StandbyDeposesPausedLeader) {
   EXPECT_EQ(simulation.run_task(standby->acquire_leadership(0)), 2U);
   leader_process.resume();
   EXPECT_EQ(simulation.run_task(leader->commit({{"key", "value"}})).get_code(), ErrorCode::kNotLeader);
-  simulation.run_task(leader->wait_until_deposed());
+  simulation.run_task(leader->wait_until_leadership_lost());
   EXPECT_TRUE(service.content.empty());
 }
 

@@ -1,4 +1,4 @@
-#include "target/lock_table.h"
+#include "target/data/lock_table.h"
 #include "unit/target/target_fixture.h"
 
 namespace twinblock::test {

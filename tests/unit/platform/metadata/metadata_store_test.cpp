@@ -247,19 +247,19 @@ TEST(EtcdEndpointsTest, HalfOfTheEndpointsSufficeOnlyWithoutAConflict) {
   EXPECT_FALSE(endpoints.check_majority(1).is_ok());
 }
 
-TEST_F(EtcdStoreTest, DeposedLeaderChangesNothing) {
-  const auto deposed = open_store("manager-1");
-  EXPECT_EQ(run_task(*loop, deposed->acquire_leadership(0)), 1);
+TEST_F(EtcdStoreTest, FormerLeaderChangesNothing) {
+  const auto former_leader = open_store("manager-1");
+  EXPECT_EQ(run_task(*loop, former_leader->acquire_leadership(0)), 1);
   // These are the writes of a takeover, made while the leader still believes that it leads.
   const nlohmann::json writes = {make_etcd_put(config.key_prefix + "leader", "2 other 0"),
                                  make_etcd_put(config.key_prefix + "sequence", "2 other 0 0")};
   ASSERT_TRUE(
       take_value(EtcdClient::create(config))->send_request("kv/txn", {{"success", writes}}, 10s).is_ok());
-  EXPECT_EQ(run_task(*loop, deposed->commit({{"key", "stale"}})).get_code(), ErrorCode::kNotLeader);
-  EXPECT_EQ(run_task(*loop, deposed->commit({})).get_code(), ErrorCode::kNotLeader);
-  loop->run(deposed->wait_until_deposed());
-  EXPECT_EQ(run_task(*loop, deposed->acquire_leadership(0)), 3);
-  EXPECT_TRUE(load_entries(*deposed).empty());
+  EXPECT_EQ(run_task(*loop, former_leader->commit({{"key", "stale"}})).get_code(), ErrorCode::kNotLeader);
+  EXPECT_EQ(run_task(*loop, former_leader->commit({})).get_code(), ErrorCode::kNotLeader);
+  loop->run(former_leader->wait_until_leadership_lost());
+  EXPECT_EQ(run_task(*loop, former_leader->acquire_leadership(0)), 3);
+  EXPECT_TRUE(load_entries(*former_leader).empty());
 }
 
 // The paused member holds a copy of the first commit, and submits it when it resumes.

@@ -30,7 +30,7 @@ class RecoveryThrottleTest : public testing::Test {
   }
   Task<> record_copy_start(Duration copy_duration, std::vector<TimePoint>& start_times) {
     TaskScope copy_scope(process);
-    co_await throttle.wait_for_start_turn(copy_scope);
+    co_await throttle.wait_for_start_permit(copy_scope);
     start_times.push_back(process.get_time());
     co_await sleep_for(process, copy_duration);
   }

@@ -1,0 +1,419 @@
+#include "client/control/client_node.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/simulation_hooks.h"
+#include "base/version.h"
+#include "client/control/attach_call.h"
+#include "client/control/delegated_repairs.h"
+#include "client/control/shard_probe.h"
+#include "client/control/slow_replica_reporter.h"
+#include "client/io/volume_attachment.h"
+#include "protocol/manager_connection.h"
+#include "protocol/names.h"
+#include "protocol/slowness.h"
+
+namespace twinblock {
+namespace {
+
+constexpr Duration kSelfFencingPause = 8s;   // F2
+constexpr Duration kReleaseRetryDelay = 1s;  // A manager with stale metadata refuses at once.
+constexpr Duration kCancellationPollInterval = 5ms;
+constexpr Duration kManagerSilenceLimit = 1500ms;
+// Every 1.5 s, against the 8 s of F2. More frequent probes outnumber the IO of a node with many attachments.
+constexpr uint64_t kTicksPerKeepalive = 6;
+constexpr Duration kReportInterval = 900ms;  // The manager keeps a report for 1.5 s.
+
+pb::HeldAttachment describe_attachment(const VolumeAttachment& attachment) {
+  pb::HeldAttachment held;
+  held.set_attachment_id(to_integer(attachment.get_id()));
+  held.set_volume_id(to_integer(attachment.get_volume_id()));
+  held.set_state_version(attachment.get_volume_state().state_version());
+  held.set_access_generation(attachment.get_access_generation());
+  held.set_is_idle(attachment.is_idle());
+  return held;
+}
+
+class Node final : public ClientNode, private NodeServices, private ManagerConnection::Handler {
+ public:
+  Node(Environment& environment, ClusterNetworks networks, ClientNodeOptions options)
+      : environment_(environment),
+        name_(std::move(options.node_name)),
+        connections_(environment, networks.data, DialPolicy::kEager),
+        groups_(connections_),
+        clock_(
+            environment, [this] { run_tick(); }, [this](Duration gap) { handle_pause(gap); }),
+        delegated_repairs_(environment, networks.data),
+        manager_(environment, networks.control, options.manager_addresses, this),
+        tasks_(environment) {
+    connections_.set_dead_connection_callback([this] { manager_.replace_silent_links(); });
+  }
+  ~Node() override { TWINBLOCK_CHECK(attachments_.empty()); }
+
+  Task<Result<std::unique_ptr<Attachment>>> attach(AttachOptions options) override;
+  Task<Status> wait_for_cancellations() override;
+
+  Task<Status> detach_by_id(AttachmentId attachment_id, VolumeId volume_id) override {
+    return detach(attachment_id, volume_id, kMaxManagerCallTimeout);
+  }
+  Task<Status> check_manager(Duration timeout) override;
+  Task<Result<pb::AttachmentList>> list_attachments(pb::AttachmentQuery query, Duration timeout) override;
+  Task<Result<pb::AdminReply>> call_admin(pb::AdminRequest request, Duration timeout) override {
+    manager_message_count_ += 2;
+    return manager_.call_admin(std::move(request), environment_.get_time() + timeout);
+  }
+  const IoMetrics& get_read_metrics() const override { return read_metrics_; }
+  const IoMetrics& get_write_metrics() const override { return write_metrics_; }
+  ClientStatistics get_statistics() const override {
+    return {manager_message_count_, connections_.get_attempt_counts()};
+  }
+  void collect_metrics(MetricsSink& sink) const override;
+
+ private:
+  // A delta can overtake the task that waits for the AttachReply before it, so that task replays them.
+  struct DeltaLog : AutoUnlinkHook {
+    std::vector<std::shared_ptr<const pb::TopologyDelta>> deltas;
+  };
+
+  PauseClock& get_clock() override { return clock_; }
+  GroupDirectory& get_groups() override { return groups_; }
+  const TimePoint& get_busy_time() const override { return connections_.get_busy_time(); }
+  IoMetrics& get_io_metrics(bool is_write) override { return is_write ? write_metrics_ : read_metrics_; }
+  Task<Result<pb::ControlMessage>> call_manager(pb::ControlMessage request, Duration timeout) override;
+  Task<Status> detach(AttachmentId attachment_id, VolumeId volume_id, Duration timeout) override;
+  void start_release(AttachmentId attachment_id, VolumeId volume_id) override {
+    tasks_.spawn(release_attachment(attachment_id, volume_id));
+  }
+  void confirm_access(const VolumeAttachment& attachment) override;
+  void remove_attachment(const VolumeAttachment& attachment) override;
+
+  void on_leader_connected() override;
+  void on_leader_message(pb::ControlMessage& message) override;
+  void fill_report(pb::PeerReport& report) override;
+
+  Task<Result<std::unique_ptr<VolumeAttachment>>> create_attachment(const AttachOptions& options,
+                                                                    AttachCall& call);
+  void send_to_manager(const pb::ControlMessage& message);
+  void register_node();
+  void apply_delta(const pb::TopologyDelta& delta);
+  void run_tick();
+  void report_unreachable_targets();
+  void report_observed_commits(const pb::TopologyDelta& delta);
+  void report_activity();
+  void report_slow_replicas();
+  void handle_pause(Duration gap);
+  Task<> release_attachment(AttachmentId attachment_id, VolumeId volume_id);
+
+  Environment& environment_;
+  std::string name_;
+  ConnectionPool connections_;
+  GroupDirectory groups_;
+  PauseClock clock_;
+  std::map<AttachmentId, VolumeAttachment*> attachments_;
+  IntrusiveList<DeltaLog> delta_logs_;
+  std::vector<std::string> reported_targets_;
+  TimePoint next_report_time_;
+  TimePoint load_report_time_ = environment_.get_time();
+  SlowReplicaReporter slow_replicas_;
+  ShardProbes probes_{connections_};
+  uint64_t tick_count_ = 0;
+  uint64_t session_count_ = 0;
+  uint64_t manager_message_count_ = 0;
+  IoMetrics read_metrics_;
+  IoMetrics write_metrics_;
+  DelegatedRepairs delegated_repairs_;
+  ManagerConnection manager_;
+  TaskScope tasks_;
+  Duration cancellation_timeout_{};
+  TaskScope cancellations_{environment_};
+};
+
+Task<Result<std::unique_ptr<VolumeAttachment>>> Node::create_attachment(const AttachOptions& options,
+                                                                        AttachCall& call) {
+  pb::AttachRequest request;
+  request.set_volume_name(options.volume_name);
+  request.set_mode(options.mode);
+  request.set_preempt(options.preempt);
+  request.set_expected_attachment_id(to_integer(options.expected_attachment_id));
+  request.set_resumed_attachment_id(to_integer(options.resumed_attachment_id));
+  if (options.resumed_attachment_id != AttachmentId{}) request.set_resume_kind(pb::RESUME_KIND_REPLACE);
+  request.set_idempotency_key(options.resume_key);
+  request.set_node_awaits_fence(options.returns_before_fence);
+  request.set_node_contacts_replicas(options.mode == pb::ATTACHMENT_MODE_EXCLUSIVE &&
+                                     options.resumed_attachment_id == AttachmentId{} &&
+                                     !options.returns_before_fence);
+
+  DeltaLog log;
+  delta_logs_.push_back(log);
+  const uint64_t first_session = std::max<uint64_t>(session_count_, 1);
+  const auto reply = co_await call.request_attachment(std::move(request), options.attach_timeout);
+  if (!reply.is_ok()) co_return reply.get_status();
+
+  NodeServices& services = *this;
+  auto attachment = std::make_unique<VolumeAttachment>(services, options, *reply);
+  attachments_[attachment->get_id()] = attachment.get();
+  for (const pb::GroupRecord& group : reply->groups()) groups_.update_group(group);
+  for (const pb::Replica& shard : reply->standby_shards())
+    connections_.get_connection(shard.target_name(), shard.address()).open_standby();
+  for (const auto& delta : log.deltas) apply_delta(*delta);
+  // The reply may have come from an earlier leader than the one that has this node's subscriptions.
+  if (session_count_ != first_session) register_node();
+  co_return std::move(attachment);
+}
+
+Task<Result<std::unique_ptr<Attachment>>> Node::attach(AttachOptions options) {
+  TWINBLOCK_CO_RETURN_IF_ERROR(validate_name("node", name_));
+  TWINBLOCK_CO_RETURN_IF_ERROR(validate_name("volume", options.volume_name));
+  const TimePoint deadline = environment_.get_time() + options.attach_timeout;
+  AttachCall call(environment_, manager_, cancellations_, manager_message_count_, session_count_);
+  auto attachment = co_await create_attachment(options, call);
+  Status status = attachment.get_status();
+  if (status.is_ok()) {
+    bool has_contacted_replicas = false;
+    if (options.returns_before_fence) {
+      (*attachment)->start_resumption(options.resumed_attachment_id);
+    } else {
+      // The other half of the time is for the manager.
+      has_contacted_replicas =
+          co_await (*attachment)->contact_all_groups(deadline - (deadline - environment_.get_time()) / 2);
+    }
+    status = co_await call.confirm_receipt((*attachment)->get_id(), has_contacted_replicas, deadline);
+  }
+  if (!status.is_ok()) {
+    cancellation_timeout_ = std::min(options.attach_timeout, kMaxManagerCallTimeout);
+    co_return status;
+  }
+  co_return std::unique_ptr<Attachment>(std::move(*attachment));
+}
+
+Task<Status> Node::wait_for_cancellations() {
+  const TimePoint deadline = environment_.get_time() + cancellation_timeout_;
+  while (!cancellations_.is_empty()) {
+    if (environment_.get_time() >= deadline) {
+      co_return Status(ErrorCode::kTimeout,
+                       "no manager has cancelled a failed attach request, so its attachment may exist; see "
+                       "`twinblock volume show`");
+    }
+    co_await sleep_for(environment_, kCancellationPollInterval);
+  }
+  co_return Status();
+}
+
+Task<Result<pb::ControlMessage>> Node::call_manager(pb::ControlMessage request, Duration timeout) {
+  manager_message_count_ += 2;
+  return manager_.call(std::move(request), environment_.get_time() + timeout);
+}
+
+// Every release answers the detach of attachment 0, which does not exist, and changes nothing.
+Task<Status> Node::check_manager(Duration timeout) {
+  const Status status = co_await detach(AttachmentId{}, VolumeId{}, timeout);
+  co_return status.get_code() == ErrorCode::kNotFound ? Status() : status;
+}
+
+Task<Result<pb::AttachmentList>> Node::list_attachments(pb::AttachmentQuery query, Duration timeout) {
+  pb::ControlMessage message;
+  *message.mutable_attachment_query() = std::move(query);
+  auto reply = co_await call_manager(std::move(message), timeout);
+  if (!reply.is_ok()) co_return reply.get_status();
+  co_return std::move(*reply->mutable_attachment_list());
+}
+
+void Node::send_to_manager(const pb::ControlMessage& message) {
+  if (!manager_.is_connected()) return;
+  ++manager_message_count_;
+  manager_.send(message);
+}
+
+Task<Status> Node::detach(AttachmentId attachment_id, VolumeId volume_id, Duration timeout) {
+  connections_.flush_settles();  // Leaves less for the fence to repair.
+  pb::ControlMessage message;
+  message.mutable_detach_request()->set_attachment_id(to_integer(attachment_id));
+  message.mutable_detach_request()->set_volume_id(to_integer(volume_id));
+  const auto reply = co_await call_manager(std::move(message), timeout);
+  co_return reply.get_status();
+}
+
+void Node::confirm_access(const VolumeAttachment& attachment) {
+  pb::ControlMessage message;
+  *message.mutable_activity_report()->add_access_changes() = describe_attachment(attachment);
+  send_to_manager(message);
+}
+
+void Node::remove_attachment(const VolumeAttachment& attachment) { attachments_.erase(attachment.get_id()); }
+
+void Node::on_leader_connected() {
+  if (++session_count_ > 1) connections_.allow_mass_redial();
+  register_node();
+}
+
+void Node::register_node() {
+  pb::ControlMessage message;
+  pb::RegisterNode& registration = *message.mutable_register_node();
+  registration.set_node_name(name_);
+  registration.set_confirms_access_changes(true);
+  registration.set_accepts_repair_delegations(true);
+  registration.set_answers_commit_queries(true);
+  message.mutable_peer_report()->set_version(get_version());
+  *registration.mutable_revocation_cursor() = manager_.get_revocation_cursor();
+  for (const auto& [id, attachment] : attachments_) {
+    if (!attachment->is_fenced()) *registration.add_attachments() = describe_attachment(*attachment);
+  }
+  for (const MirrorGroup* group : groups_.list_groups()) {
+    pb::GroupEpoch& known = *registration.add_groups();
+    known.set_group_id(to_integer(group->get_id()));
+    known.set_epoch(to_integer(group->get_membership().epoch));
+  }
+  send_to_manager(message);
+}
+
+void Node::on_leader_message(pb::ControlMessage& message) {
+  ++manager_message_count_;
+  if (!message.has_topology_delta()) return;
+  const std::shared_ptr<const pb::TopologyDelta> delta(message.release_topology_delta());
+  for (DeltaLog& log : delta_logs_) log.deltas.push_back(delta);
+  apply_delta(*delta);
+  if (delta->has_revocations()) connections_.update_revoked_serials(delta->revocations());
+  for (const pb::RepairDelegation& delegation : delta->repair_delegations())
+    delegated_repairs_.add_delegation(delegation);
+  if (!delta->commit_queries().empty()) report_observed_commits(*delta);
+}
+
+void Node::fill_report(pb::PeerReport& report) {
+  for (const auto& [id, attachment] : attachments_) attachment->add_load_to_report(report);
+  const TimePoint now = environment_.get_time();
+  const Duration interval = now - std::exchange(load_report_time_, now);
+  if (!report.volume_loads().empty()) report.set_interval_ms(interval / 1ms);
+}
+
+void Node::apply_delta(const pb::TopologyDelta& delta) {
+  for (const uint64_t id : delta.fenced_attachment_ids()) {
+    const auto entry = attachments_.find(AttachmentId{id});
+    if (entry != attachments_.end()) entry->second->fence("was fenced by the manager");
+  }
+  // Before the groups, because a resize can add some.
+  for (const pb::VolumeState& state : delta.volumes()) {
+    for (const auto& [id, attachment] : attachments_) {
+      if (attachment->get_volume_id() == VolumeId{state.volume().volume_id()})
+        attachment->update_state(state);
+    }
+  }
+  for (const pb::LimitShare& share : delta.limit_shares()) {
+    const auto entry = attachments_.find(AttachmentId{share.attachment_id()});
+    if (entry != attachments_.end()) entry->second->set_limit_share_count(share.share_count());
+  }
+  for (const pb::GroupRecord& group : delta.groups()) groups_.update_group(group);
+  for (const pb::Replica& shard : delta.probed_shards()) probes_.request_probe(shard);
+}
+
+void Node::run_tick() {
+  probes_.run_tick();
+  delegated_repairs_.run_tick();
+  connections_.run_tick();
+  report_unreachable_targets();
+  report_activity();
+  if (++tick_count_ % (kLatencyWindow / PauseClock::kTickInterval) == 0) report_slow_replicas();
+  if (environment_.get_time() - manager_.get_last_contact_time() < kManagerSilenceLimit) return;
+  uint64_t phase = tick_count_;  // Spreads the attachments over the ticks.
+  for (const auto& [id, attachment] : attachments_) {
+    if (++phase % kTicksPerKeepalive == 0 && !attachment->is_fenced()) attachment->send_keepalive();
+  }
+}
+
+void Node::report_unreachable_targets() {
+  const std::vector<std::string> targets = connections_.list_unreachable_targets();
+  const bool has_new_target = !std::ranges::includes(reported_targets_, targets);
+  reported_targets_ = targets;
+  const TimePoint now = environment_.get_time();
+  if (targets.empty() || (!has_new_target && now < next_report_time_)) return;
+  next_report_time_ = now + kReportInterval;
+  pb::ControlMessage message;
+  message.mutable_node_report()->mutable_unreachable_targets()->Add(targets.begin(), targets.end());
+  connections_.add_link_failures(*message.mutable_peer_report());
+  send_to_manager(message);
+}
+
+void Node::report_observed_commits(const pb::TopologyDelta& delta) {
+  pb::ControlMessage message;
+  for (pb::ObservedCommit commit : delta.commit_queries()) {
+    commit.set_commit_sequence(groups_.get_observed_commit(GroupId{commit.group_id()}, commit.incarnation()));
+    *message.mutable_node_report()->add_observed_commits() = std::move(commit);
+  }
+  send_to_manager(message);
+}
+
+void Node::report_activity() {
+  pb::ControlMessage message;
+  const TimePoint now = environment_.get_time();
+  for (const auto& [id, attachment] : attachments_) {
+    attachment->run_tick(now);
+    if (!attachment->update_activity(now)) continue;
+    pb::AttachmentActivity& activity = *message.mutable_activity_report()->add_attachments();
+    activity.set_attachment_id(to_integer(id));
+    activity.set_is_idle(attachment->is_idle());
+  }
+  if (message.has_activity_report()) send_to_manager(message);
+}
+
+void Node::report_slow_replicas() {
+  pb::ControlMessage message;
+  slow_replicas_.add_slow_replicas(groups_, environment_.get_time(), *message.mutable_node_report());
+  if (message.node_report().slow_replicas_size() > 0) send_to_manager(message);
+}
+
+void Node::handle_pause(Duration gap) {
+  if (gap < kSelfFencingPause) return;
+  const auto gap_ms = std::chrono::duration_cast<std::chrono::milliseconds>(gap).count();
+  for (const auto& [id, attachment] : attachments_) {
+    if (attachment->get_mode() != pb::ATTACHMENT_MODE_SHARED || attachment->is_fenced()) continue;
+    mark_coverage("client_self_fence");
+    attachment->fence(fmt::format("fenced itself after a pause of {} ms", gap_ms));
+    start_release(id, attachment->get_volume_id());
+  }
+}
+
+// Has the targets reject an attachment that fenced itself, and drop its locks.
+Task<> Node::release_attachment(AttachmentId attachment_id, VolumeId volume_id) {
+  co_await sleep_for(environment_, 0s);  // A pause is noticed in the middle of other work.
+  for (;;) {
+    const Status status = co_await detach(attachment_id, volume_id, kMaxManagerCallTimeout);
+    const ErrorCode code = status.get_code();
+    if (!status.is_ok()) spdlog::warn("cannot release attachment {}: {}", to_integer(attachment_id), status);
+    if (code != ErrorCode::kTimeout && code != ErrorCode::kUnavailable && code != ErrorCode::kBusy) co_return;
+    co_await sleep_for(environment_, kReleaseRetryDelay);
+  }
+}
+
+void Node::collect_metrics(MetricsSink& sink) const {
+  for (const auto& [operation, metrics] :
+       {std::pair("read", &read_metrics_), std::pair("write", &write_metrics_)}) {
+    const MetricsSink::Labels labels{{"node", name_}, {"operation", operation}};
+    sink.add_histogram("twinblock_client_io_latency_seconds", "Latency of completed IO", labels,
+                       metrics->latency);
+    sink.add_counter("twinblock_client_io_bytes_total", "Bytes of completed IO", labels,
+                     static_cast<double>(metrics->transferred_bytes));
+    sink.add_counter("twinblock_client_io_errors_total", "IO that failed after it had started", labels,
+                     static_cast<double>(metrics->error_count));
+  }
+  const MetricsSink::Labels labels{{"node", name_}};
+  const auto fenced_count =
+      std::ranges::count_if(attachments_, [](const auto& entry) { return entry.second->is_fenced(); });
+  sink.add_gauge("twinblock_client_attachments", "Attachments, including fenced ones", labels,
+                 static_cast<double>(attachments_.size()));
+  sink.add_gauge("twinblock_client_fenced_attachments", "Attachments that are fenced", labels,
+                 static_cast<double>(fenced_count));
+  sink.add_gauge("twinblock_client_target_connections", "Target shards in use", labels,
+                 static_cast<double>(connections_.get_connection_count()));
+  sink.add_gauge("twinblock_client_unreachable_targets", "Targets that leave requests unanswered", labels,
+                 static_cast<double>(reported_targets_.size()));
+  sink.add_gauge("twinblock_client_manager_connected", "1 while the leading manager is connected", labels,
+                 manager_.is_connected() ? 1 : 0);
+}
+
+}  // namespace
+
+std::unique_ptr<ClientNode> create_client_node(Environment& environment, ClusterNetworks networks,
+                                               ClientNodeOptions options) {
+  return std::make_unique<Node>(environment, networks, std::move(options));
+}
+
+}  // namespace twinblock

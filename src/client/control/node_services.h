@@ -1,0 +1,33 @@
+#pragma once
+
+#include "client/io/io_metrics.h"
+#include "client/mirror/mirror_group.h"
+#include "protocol/control.pb.h"
+
+namespace twinblock {
+
+class VolumeAttachment;
+
+constexpr Duration kMaxManagerCallTimeout = 30s;
+
+// What a ClientNode provides to its attachments.
+class NodeServices {
+ public:
+  virtual ~NodeServices() = default;
+
+  virtual PauseClock& get_clock() = 0;
+  virtual GroupDirectory& get_groups() = 0;
+  virtual IoMetrics& get_io_metrics(bool is_write) = 0;
+  // See ConnectionPool::get_busy_time().
+  virtual const TimePoint& get_busy_time() const = 0;
+  virtual Task<Result<pb::ControlMessage>> call_manager(pb::ControlMessage request, Duration timeout) = 0;
+  // Returns once the fence of F1 is complete.
+  virtual Task<Status> detach(AttachmentId attachment_id, VolumeId volume_id, Duration timeout) = 0;
+  // Repeats detach() in the background until a manager answers.
+  virtual void start_release(AttachmentId attachment_id, VolumeId volume_id) = 0;
+  // F7. See pb::ActivityReport.
+  virtual void confirm_access(const VolumeAttachment& attachment) = 0;
+  virtual void remove_attachment(const VolumeAttachment& attachment) = 0;
+};
+
+}  // namespace twinblock

@@ -1,0 +1,205 @@
+#include "client/mirror/group_channel.h"
+
+#include "base/simulation_hooks.h"
+
+namespace twinblock {
+namespace {
+
+// Higher minors belong to range-locked writes (L7) and to lock tokens (L2), so a new token is taken first.
+constexpr uint64_t kMaxSequence = kRangeLockMinorBit - 1;
+
+}  // namespace
+
+Task<Status> GroupChannel::read_in_any_epoch(const IoContext& io, BlockRange range, ReadKind kind,
+                                             RunBuffer& result) {
+  for (;;) {
+    if (!rollback_guard_.admits_io())
+      TWINBLOCK_CO_RETURN_IF_ERROR(co_await rollback_guard_.verify_replicas(io));
+    const EpochContext context(io, *group_);
+    Status status = co_await read_blocks(context, range, kind, result);
+    if (status.is_ok()) rollback_guard_.record_read(range.segment, to_span(result.runs));
+    if (status.get_code() != ErrorCode::kStaleEpoch) co_return status;
+  }
+}
+
+Task<Status> GroupChannel::read(const IoContext& io, BlockRange range, size_t offset_bytes,
+                                MutableByteSpan output) {
+  RunBuffer result;
+  TWINBLOCK_CO_RETURN_IF_ERROR(co_await read_in_any_epoch(io, range, ReadKind::kProbed, result));
+  co_return copy_read_result(result, range, offset_bytes, output);
+}
+
+Task<Status> GroupChannel::read_metadata(const IoContext& io, BlockRange range, RunBuffer& result) {
+  for (;;) {
+    const EpochContext context(io, *group_);
+    ReplicaViews views;
+    ReplicaFanOut fan_out(context, range, &views);
+    if (context.members.in_sync == 0) {
+      fan_out.wait_for_next_epoch();
+    } else {
+      fan_out.send(to_mask(context.members.get_lock_owner()), Opcode::kRead, ReadMode::kMetadata);
+    }
+    Status status = co_await fan_out;
+    if (status.is_ok()) result = std::move(views[context.members.get_lock_owner()].content);
+    if (status.get_code() != ErrorCode::kStaleEpoch) co_return status;
+  }
+}
+
+bool GroupChannel::has_exclusive_token() const {
+  // R5: only a token of its own time lets a syncing replica prove that a write is current. A salvage, a map
+  // repair and a merge mark blocks as lost above all earlier tokens.
+  if (get_token_epoch(last_exclusive_version_.get_token()) < group_->get_membership().epoch) return false;
+  return last_exclusive_version_.major != 0 && last_exclusive_version_.minor < kMaxSequence;
+}
+
+Task<Status> GroupChannel::acquire_exclusive_token(const IoContext& io, SegmentId segment) {
+  while (!has_exclusive_token()) {
+    const Result<TokenGrant> grant = co_await tokens_.acquire_token(io, {.segment = segment});
+    if (!grant.is_ok()) co_return grant.get_status();
+    if (has_exclusive_token() || grant->token <= last_exclusive_version_.get_token()) continue;
+    last_exclusive_version_ =
+        make_version(grant->token, should_inject_fault("client_sequence_exhaustion") ? kMaxSequence - 3 : 0);
+  }
+  co_return Status();
+}
+
+// Consecutive updates of zeros with zeros get the same version, so that adjacent blocks share a map entry.
+Version GroupChannel::take_exclusive_version(bool is_zero_update) {
+  if (!is_zero_update || last_exclusive_version_ != last_zero_update_version_)
+    ++last_exclusive_version_.minor;
+  if (is_zero_update) last_zero_update_version_ = last_exclusive_version_;
+  return last_exclusive_version_;
+}
+
+Task<Status> GroupChannel::write_blocks(const IoContext& io, BlockRange range, ByteSpan data) {
+  if (!io_state_.is_exclusive) return shared_writer_.write_blocks(io, range, data);
+  return write_exclusively(io, range, data, is_rule_enabled(ProtocolRule::kExclusiveLocalLock));
+}
+
+// An operator may have returned the block to its previous content (R7), or recovery may have applied a failed
+// write (R11). An earlier transmission may also have been applied.
+Task<Status> GroupChannel::verify_base(const IoContext& io, UpdateBase& base, ByteSpan written_block) {
+  const bool is_salvaged = base.salvage_epoch != group_->get_last_salvage_epoch();
+  base.salvage_epoch = group_->get_last_salvage_epoch();
+  base.epoch = group_->get_membership().epoch;
+  const BlockRange range = base.update.range;
+  RunBuffer content;
+  TWINBLOCK_CO_RETURN_IF_ERROR(co_await read_in_any_epoch(io, range, ReadKind::kProbed, content));
+  Buffer block;
+  block.resize(kBlockSize);
+  TWINBLOCK_CO_RETURN_IF_ERROR(copy_read_result(content, range, 0, block));
+  if (std::ranges::equal(block, written_block) ||
+      (apply_update(base.update, block) && std::ranges::equal(block, base.updated_block)))
+    co_return Status();
+  if (!is_salvaged) {
+    co_return Status(ErrorCode::kIoError,
+                     "an earlier failed write has replaced the content on which this partial write builds");
+  }
+  co_return Status(ErrorCode::kDataLoss,
+                   "the content on which this partial write builds was dropped as torn");
+}
+
+Task<Status> GroupChannel::write_exclusively(const IoContext& io, BlockRange range, ByteSpan data,
+                                             bool needs_local_lock, UpdateBase* base) {
+  std::optional<LocalBlockLocks::Lock> local_lock;
+  if (needs_local_lock && !local_lock.emplace(local_locks_, io, range, false).is_granted()) {
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await local_lock->wait_for_grant());
+  }
+  io_state_.written_blocks.invalidate_range(range);
+  VersionedWrite write(range, data);
+  std::optional<WriteOrder::Entry> order_entry;
+  for (bool needs_version = true;;) {
+    if (needs_version) {
+      if (!has_exclusive_token())
+        TWINBLOCK_CO_RETURN_IF_ERROR(co_await acquire_exclusive_token(io, range.segment));
+      if (order_entry && order_entry->may_be_overwritten())
+        co_return Status(ErrorCode::kDataLoss,
+                         "a block was lost during overlapping writes; repeat the write");
+      order_entry.emplace(write_order_, range);
+      write.set_version(take_exclusive_version(base != nullptr && data.empty()));
+    }
+    if (!rollback_guard_.admits_io())
+      TWINBLOCK_CO_RETURN_IF_ERROR(co_await rollback_guard_.verify_replicas(io));
+    needs_version = false;
+    if (base != nullptr &&
+        (base->salvage_epoch != group_->get_last_salvage_epoch() ||
+         (write_order_.has_failed_write() && base->epoch != group_->get_membership().epoch))) {
+      TWINBLOCK_CO_RETURN_IF_ERROR(co_await verify_base(io, *base, data));
+      continue;
+    }
+    const EpochContext context(io, *group_);
+    ReplicaFanOut fan_out(context, range);
+    fan_out.set_payload(to_span(write.runs), data);
+    fan_out.send_write(Opcode::kWrite);
+    Status status = co_await fan_out;
+    if (status.is_ok()) status = co_await complete_write(context, fan_out, write, rollback_guard_);
+    if (status.is_ok()) order_entry->mark_acknowledged();
+    // R5: a lost block refuses a token of an earlier epoch, so later writes need a new one.
+    const Token token = write.runs.front().version.get_token();
+    const bool is_token_refused =
+        status.get_code() == ErrorCode::kDataLoss && get_token_epoch(token) < context.members.epoch;
+    if (is_token_refused && token == last_exclusive_version_.get_token())
+      last_exclusive_version_.minor = kMaxSequence;
+    // C2: two versions of a write with none between them take effect as one. A partial write has lost its
+    // base.
+    needs_version = is_token_refused && needs_local_lock;
+    if (!needs_version && status.get_code() != ErrorCode::kStaleEpoch) co_return status;
+    mark_coverage("client_write_crosses_epoch");
+  }
+}
+
+Task<Status> GroupChannel::update_block(const IoContext& io, BlockUpdate update) {
+  // On a shared attachment, this only keeps its own updates from competing for the lock on the targets.
+  LocalBlockLocks::Lock local_lock(local_locks_, io, update.range, true, &update);
+  TWINBLOCK_CO_RETURN_IF_ERROR(co_await local_lock.wait_for_grant());
+  if (!io_state_.is_exclusive) co_return co_await locked_writer_.update_block(io, update);
+  if (local_lock.is_update_complete()) co_return Status();
+
+  // A miscompare is confirmed by a read, because a fenced attachment's cache is out of date.
+  const Epoch salvage_epoch = group_->get_last_salvage_epoch();
+  const Epoch epoch = group_->get_membership().epoch;
+  Buffer block = io_state_.written_blocks.take_block(update.range, salvage_epoch);
+  if (block.empty() || !apply_update(update, block)) {
+    const ReadKind kind =
+        is_rule_enabled(ProtocolRule::kExclusiveRead) ? ReadKind::kGrant : ReadKind::kProbed;
+    RunBuffer base;
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await read_in_any_epoch(io, update.range, kind, base));
+    TWINBLOCK_CO_RETURN_IF_ERROR(merge_update(update, base, block));
+    if (is_redundant_zero_update(update, base)) {
+      if (!write_order_.has_failed_write() ||
+          !may_be_replaced_by_recovery(base, group_->get_membership().epoch))
+        co_return Status();
+      UpdateBase zeros{update, std::move(block), salvage_epoch, epoch};
+      co_return co_await write_exclusively(io, update.range, {}, false, &zeros);
+    }
+  } else {
+    mark_coverage("client_cached_base");
+  }
+  UpdateBase base{update, Buffer(ByteSpan(block)), salvage_epoch, epoch};
+  local_lock.merge_waiting_updates(block);
+  TWINBLOCK_CO_RETURN_IF_ERROR(co_await write_exclusively(io, update.range, block, false, &base));
+  local_lock.complete_merged_updates();
+  io_state_.written_blocks.add_block(update.range, std::move(block), salvage_epoch);
+  co_return Status();
+}
+
+Task<Status> GroupChannel::probe_replicas(const IoContext& io, VolumeId volume_id) {
+  for (;;) {
+    const EpochContext context(io, *group_);
+    ReplicaFanOut fan_out(context, {.segment = {.group_id = group_->get_id(), .volume_id = volume_id}});
+    if (context.members.is_serving) {
+      fan_out.send(context.members.all, Opcode::kProbe);
+    } else {
+      fan_out.wait_for_next_epoch();
+    }
+    Status status = co_await fan_out;
+    if (status.get_code() != ErrorCode::kStaleEpoch) co_return status;
+  }
+}
+
+Task<Status> GroupChannel::contact_replicas(const IoContext& io, VolumeId volume_id) {
+  if (!io_state_.is_exclusive || has_exclusive_token()) return probe_replicas(io, volume_id);
+  return acquire_exclusive_token(io, {.group_id = group_->get_id(), .volume_id = volume_id});
+}
+
+}  // namespace twinblock

@@ -1,0 +1,81 @@
+#include "client/mirror/local_block_locks.h"
+
+#include "base/simulation_hooks.h"
+
+namespace twinblock {
+namespace {
+
+uint32_t get_sector_mask(const BlockUpdate& update) {
+  return ((1U << update.data.size() / kSectorSize) - 1) << update.offset_bytes / kSectorSize;
+}
+
+}  // namespace
+
+LocalBlockLocks::Lock::Lock(LocalBlockLocks& table, const IoContext& io, const BlockRange& range,
+                            bool is_exclusive, const BlockUpdate* update)
+    : table_(table),
+      io_(io),
+      range_(range),
+      is_exclusive_(is_exclusive),
+      update_(update),
+      grant_(io.get_environment()) {
+  table.locks_.push_back(*this);
+  table.exclusive_count_ += is_exclusive ? 1 : 0;
+  if (table.exclusive_count_ > 0) blocker_ = find_blocker_before(*this);
+}
+
+LocalBlockLocks::Lock::~Lock() {
+  if (table_.exclusive_count_ == 0) return;
+  table_.exclusive_count_ -= is_exclusive_ ? 1 : 0;
+  // Each search continues where the last one ended, so a waiting lock visits every earlier one only once.
+  for (auto later = std::next(table_.locks_.iterator_to(*this)); later != table_.locks_.end(); ++later) {
+    if (later->blocker_ != this) continue;
+    later->blocker_ = later->find_blocker_before(*this);
+    if (later->is_granted()) later->grant_.notify_one();
+  }
+}
+
+bool LocalBlockLocks::Lock::has_conflict(const Lock& other) const {
+  return (is_exclusive_ || other.is_exclusive_) && is_overlapping(range_, other.range_);
+}
+
+const LocalBlockLocks::Lock* LocalBlockLocks::Lock::find_blocker_before(const Lock& end) const {
+  for (auto earlier = table_.locks_.iterator_to(end); earlier != table_.locks_.cbegin();) {
+    if (has_conflict(*--earlier)) return &*earlier;
+  }
+  return nullptr;
+}
+
+void LocalBlockLocks::Lock::merge_waiting_updates(MutableByteSpan block) {
+  merge_id_ = ++table_.last_merge_id_;
+  uint32_t sector_mask = get_sector_mask(*update_);
+  for (auto later = std::next(table_.locks_.iterator_to(*this)); later != table_.locks_.end(); ++later) {
+    if (!has_conflict(*later)) continue;
+    const BlockUpdate* const update = later->update_;
+    if (update == nullptr || !update->expected.empty() || (get_sector_mask(*update) & sector_mask) != 0 ||
+        later->io_.get_access_generation() != io_.get_access_generation() ||
+        !later->io_.get_write_options().approve_transmission()) {
+      return;
+    }
+    mark_coverage("client_merged_update");
+    sector_mask |= get_sector_mask(*update);
+    apply_update(*update, block);
+    later->merge_id_ = merge_id_;
+    later->io_.record_sent_write();
+  }
+}
+
+void LocalBlockLocks::Lock::complete_merged_updates() {
+  for (Lock& other : table_.locks_) other.is_update_complete_ |= other.merge_id_ == merge_id_;
+}
+
+Task<Status> LocalBlockLocks::Lock::wait_for_grant() {
+  while (!is_granted()) {
+    if (io_.has_expired())
+      co_return Status(ErrorCode::kTimeout, "IO timed out behind a write to the same block");
+    co_await grant_.wait(io_.get_deadline());
+  }
+  co_return Status();
+}
+
+}  // namespace twinblock

@@ -1,0 +1,54 @@
+#pragma once
+
+#include "client/mirror/block_write.h"
+#include "io/synchronization.h"
+
+namespace twinblock {
+
+// Orders the writes of one attachment to one group. Overlapping locks are granted in arrival order. A shared
+// lock costs a list insertion unless a partial write is in progress.
+class LocalBlockLocks {
+ public:
+  // Requested by its constructor and released by its destructor.
+  class Lock : public AutoUnlinkHook {
+   public:
+    Lock(LocalBlockLocks& table, const IoContext& io, const BlockRange& range, bool is_exclusive,
+         const BlockUpdate* update = nullptr);
+    Lock(const Lock&) = delete;
+    Lock& operator=(const Lock&) = delete;
+    ~Lock();
+
+    bool is_granted() const { return blocker_ == nullptr; }
+    Task<Status> wait_for_grant();
+
+    // For the granted lock of an `update`: applies the partial writes that wait directly behind it to
+    // `block`. If its write then fails, each of them is executed by itself. That changes nothing if the
+    // failed write took effect, because their sectors are disjoint, provided that no other attachment writes
+    // the block.
+    void merge_waiting_updates(MutableByteSpan block);
+    void complete_merged_updates();
+    // Whether the write of an earlier lock has completed this lock's update.
+    bool is_update_complete() const { return is_update_complete_; }
+
+   private:
+    bool has_conflict(const Lock& other) const;
+    const Lock* find_blocker_before(const Lock& end) const;
+
+    LocalBlockLocks& table_;
+    const IoContext& io_;
+    BlockRange range_;
+    bool is_exclusive_;
+    const Lock* blocker_ = nullptr;  // The last earlier lock that conflicts.
+    bool is_update_complete_ = false;
+    const BlockUpdate* update_;
+    uint64_t merge_id_ = 0;  // Equal for the updates of one write.
+    WaitQueue grant_;
+  };
+
+ private:
+  IntrusiveList<Lock> locks_;
+  int exclusive_count_ = 0;
+  uint64_t last_merge_id_ = 0;
+};
+
+}  // namespace twinblock

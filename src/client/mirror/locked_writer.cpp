@@ -1,0 +1,218 @@
+// Without contention, try-locks on all replicas and the read are one round trip. With contention, a writer
+// first waits in the owner's queue and holds nothing meanwhile: another replica's lock in the hands of a
+// queued writer would make everyone ahead of it start over.
+//
+// Once the write has been sent it may have taken effect, so an epoch change must not lead to a second merge
+// or comparison (L4): the same version is resent under the same lock.
+#include "client/mirror/locked_writer.h"
+
+#include "base/simulation_hooks.h"
+#include "client/mirror/read_repair.h"
+
+namespace twinblock {
+namespace {
+
+constexpr Duration kContentionWindow = 500ms;
+// The unlock of the previous holder may reach another replica later than it reached the owner.
+constexpr int kMaxTryLockCount = 3;
+constexpr Duration kMinimumBackoff = 50us;
+constexpr Duration kMaximumBackoff = 20ms;
+constexpr Duration kHolderQueryWindow = 500ms;  // Before the deadline.
+constexpr Duration kHolderQueryInterval = 200ms;
+// Unlocks have no deadline, so new attempts wait from this count on. Otherwise an outage would accumulate
+// them.
+constexpr size_t kMaxPendingUnlockCount = 256;
+
+}  // namespace
+
+// One attempt to lock. Its destructor releases whatever was granted or queued.
+class LockedWriter::BlockLock {
+ public:
+  BlockLock(LockedWriter& writer, const BlockRange& blocks)
+      : range(blocks), id(LockId{++writer.last_lock_id_}), writer_(writer) {}
+  BlockLock(const BlockLock&) = delete;
+  BlockLock& operator=(const BlockLock&) = delete;
+  ~BlockLock() { writer_.io_state_.background_tasks.spawn(writer_.unlock_block(range, id)); }
+
+  const BlockRange range;
+  const LockId id;
+
+ private:
+  LockedWriter& writer_;
+};
+
+struct LockedWriter::LockedRead {
+  Token token{};
+  RunBuffer content;
+
+  Version get_version() const { return content.runs.empty() ? Version{} : content.runs.front().version; }
+};
+
+Task<> LockedWriter::unlock_block(BlockRange range, LockId lock_id) {
+  ++pending_unlock_count_;
+  for (Status status = ErrorCode::kStaleEpoch; status.get_code() == ErrorCode::kStaleEpoch;) {
+    const IoContext io(io_state_.requester, io_state_.clock, kNoDeadline);
+    const EpochContext context(io, group_);
+    ReplicaFanOut fan_out(context, range);
+    fan_out.get_header().lock_id = lock_id;
+    if (context.members.is_serving) {
+      fan_out.send(context.members.all, Opcode::kUnlock);
+    } else {
+      fan_out.wait_for_next_epoch();
+    }
+    status = co_await fan_out;
+  }
+  if (--pending_unlock_count_ < kMaxPendingUnlockCount) unlock_completions_.notify_all();
+}
+
+// Fails with kLockBusy if a try-lock failed.
+Task<Status> LockedWriter::lock_and_read(const EpochContext& context, const BlockLock& lock,
+                                         LockedRead& read) {
+  Environment& environment = context.io.get_environment();
+  const int owner = context.members.get_lock_owner();
+  const ReadMode version_mode =
+      is_rule_enabled(ProtocolRule::kL2ExactVersion) ? ReadMode::kMetadata : ReadMode::kUnsettled;
+  const bool is_owner_first =
+      environment.get_time() < contended_until_ || should_inject_fault("client_lock_owner_first");
+
+  ReplicaViews views;
+  ReplicaFanOut fan_out(context, lock.range, &views);
+  fan_out.get_header().lock_id = lock.id;
+  if (!is_owner_first) fan_out.get_header().flags |= kRequestTryLock;
+  fan_out.send(to_mask(owner), Opcode::kLock, ReadMode::kData);
+  if (is_owner_first) {
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await fan_out);
+    if (fan_out.get_refused_mask() != 0) co_return ErrorCode::kLockBusy;
+  }
+  fan_out.send(context.members.all & ~to_mask(owner), Opcode::kLock, version_mode);
+  TWINBLOCK_CO_RETURN_IF_ERROR(co_await fan_out);
+
+  if (fan_out.get_refused_mask() != 0 || (fan_out.get_reply(owner).flags & kReplyQueued) != 0) {
+    contended_until_ = environment.get_time() + kContentionWindow;
+  }
+  for (int attempt = 1; fan_out.get_refused_mask() != 0; ++attempt) {
+    if (attempt == kMaxTryLockCount || has_replica(fan_out.get_refused_mask(), owner))
+      co_return ErrorCode::kLockBusy;
+    fan_out.send(fan_out.get_refused_mask(), Opcode::kLock, version_mode);
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await fan_out);
+  }
+  read.token = fan_out.get_reply(owner).token;
+  co_return co_await resolve_views(context, lock.range, views, read.content);
+}
+
+// Fails with kLockNotHeld if no replica has held the lock throughout.
+Task<Status> LockedWriter::write_under_lock(const EpochContext& context, const BlockLock& lock,
+                                            const VersionedWrite& write) {
+  ReplicaFanOut fan_out(context, write.range);
+  fan_out.get_header().lock_id = lock.id;
+  fan_out.set_payload(to_span(write.runs), write.data);
+  fan_out.send_write(Opcode::kLockedWrite);
+  TWINBLOCK_CO_RETURN_IF_ERROR(co_await fan_out);
+  if (const ReplicaMask refused_mask = fan_out.get_refused_mask(); refused_mask != 0) {
+    if (refused_mask == context.members.all && is_rule_enabled(ProtocolRule::kL4Continuity))
+      co_return ErrorCode::kLockNotHeld;
+    mark_coverage("l4_resend");
+    fan_out.send(refused_mask, Opcode::kRepairWrite);
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await fan_out);
+  }
+  co_return co_await complete_write(context, fan_out, write, rollback_guard_);
+}
+
+// A queued lock request gets no reply, so its timeout would blame the target. Runs until it is cancelled.
+Task<> LockedWriter::track_lock_holder(const IoContext& io, BlockRange range, Status& conflict) {
+  const Duration window = std::min(kHolderQueryWindow, io_state_.io_timeout / 2);
+  co_await sleep_until(io.get_environment(), io.get_deadline() - window);
+  for (;;) {
+    if (const EpochContext context(io, group_); context.members.is_serving) {
+      ReplicaFanOut fan_out(context, range);
+      fan_out.get_header().flags |= kRequestTryLock;
+      fan_out.send(context.members.all, Opcode::kProbe);
+      const Status status = co_await fan_out;
+      if (status.is_ok()) conflict = fan_out.get_last_refusal();
+    }
+    co_await sleep_for(io.get_environment(), kHolderQueryInterval);
+  }
+}
+
+Task<Status> LockedWriter::update_block(const IoContext& io, const BlockUpdate& update) {
+  Status conflict;
+  TaskScope holder_query(io.get_environment());
+  holder_query.spawn(track_lock_holder(io, update.range, conflict));
+  const Status status = co_await run_update(io, update);
+  if (status.get_code() != ErrorCode::kTimeout || conflict.get_code() != ErrorCode::kLockBusy)
+    co_return status;
+  co_return group_.make_timeout_error(conflict.get_message());
+}
+
+Task<Status> LockedWriter::run_update(const IoContext& io, const BlockUpdate& update) {
+  struct SentWrite {
+    Version base_version;
+    Version own_version;
+    Buffer block;  // Empty for zeros.
+  };
+  std::optional<SentWrite> sent;  // A write whose lock was lost, and whose outcome is unknown.
+  Environment& environment = io.get_environment();
+  for (Duration backoff{};;) {
+    if (backoff > kMinimumBackoff)
+      co_await sleep_for(environment, environment.get_random().add_jitter(backoff));
+    while (pending_unlock_count_ >= kMaxPendingUnlockCount) {
+      if (io.has_expired()) co_return group_.make_timeout_error("earlier block locks are not yet released");
+      co_await unlock_completions_.wait(io.get_deadline());
+    }
+    if (!rollback_guard_.admits_io())
+      TWINBLOCK_CO_RETURN_IF_ERROR(co_await rollback_guard_.verify_replicas(io));
+    const EpochContext context(io, group_);
+    if (!context.members.is_writable) {
+      const Status status = co_await wait_for_next_epoch(context, update.range);
+      if (status.get_code() == ErrorCode::kStaleEpoch) continue;
+      co_return status;
+    }
+
+    const BlockLock lock(*this, update.range);
+    LockedRead read;
+    Status status = co_await lock_and_read(context, lock, read);
+    if (status.get_code() == ErrorCode::kLockBusy) {
+      mark_coverage("client_try_lock_failed");
+      backoff = std::clamp(2 * backoff, kMinimumBackoff, kMaximumBackoff);
+      continue;
+    }
+    if (status.get_code() == ErrorCode::kStaleEpoch || (status.is_ok() && !context.is_current())) continue;
+    TWINBLOCK_CO_RETURN_IF_ERROR(status);
+
+    const Version base_version = read.get_version();
+    if (sent && base_version == sent->own_version && !read.content.runs.front().has_flag(kRunLost)) {
+      if (read.content.runs.front().has_data() || sent->block.empty()) {
+        mark_coverage("l4_done");
+        co_return Status();
+      }
+      // No replica has the data of that version intact, so the write is not durable yet.
+      mark_coverage("l4_rewrite");
+    } else if (sent && base_version != sent->base_version) {
+      mark_coverage("l4_error");
+      co_return Status(ErrorCode::kIoError,
+                       "the outcome of the write is unknown: every replica lost its block lock");
+    } else {
+      if (sent) mark_coverage("l4_redo");
+      sent = {base_version, {base_version.major, to_integer(read.token)}};  // L2
+      TWINBLOCK_CO_RETURN_IF_ERROR(merge_update(update, read.content, sent->block));
+      if (is_redundant_zero_update(update, read.content)) {
+        if (!may_be_replaced_by_recovery(read.content, context.members.epoch)) co_return Status();
+        // Adjacent blocks get the same version, so that they share a map entry.
+        sent->own_version.minor = to_integer(make_token(context.members.epoch, 0));
+        sent->block.clear();
+      }
+    }
+
+    VersionedWrite write(update.range, sent->block);
+    write.set_version(sent->own_version);
+    do {
+      if (!rollback_guard_.admits_io())
+        TWINBLOCK_CO_RETURN_IF_ERROR(co_await rollback_guard_.verify_replicas(io));
+      const EpochContext write_context(io, group_);
+      status = co_await write_under_lock(write_context, lock, write);
+    } while (status.get_code() == ErrorCode::kStaleEpoch);
+    if (status.get_code() != ErrorCode::kLockNotHeld) co_return status;
+  }
+}
+
+}  // namespace twinblock

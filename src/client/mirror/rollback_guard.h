@@ -1,0 +1,77 @@
+#pragma once
+
+#include <optional>
+
+#include "client/io/attachment_io_state.h"
+#include "client/mirror/mirror_group.h"
+
+namespace twinblock {
+
+// C5: keeps one attachment from using replicas of one group that have lost what it has written or read.
+class RollbackGuard final : private MirrorGroup::EpochListener {
+ public:
+  RollbackGuard(AttachmentIoState& io_state, MirrorGroup& group, VolumeId volume_id);
+
+  // A read, write or lock may be sent in the current epoch only if this is true.
+  bool admits_io() const { return admits_io_; }
+  // Succeeds once admits_io() is true. Fails with kDataLoss if the replicas have gone backwards.
+  Task<Status> verify_replicas(const IoContext& io);
+
+  void record_acknowledged_write(const SegmentId& segment, const BlockRun& run) {
+    newest_write_ = {{segment, run.first_block, 1}, run.version};
+  }
+  void record_read(const SegmentId& segment, RunSpan runs) {
+    for (const BlockRun& run : runs) {
+      if (run.version > newest_read_.version && (run.has_data() || run.has_flag(kRunZero)))
+        newest_read_ = {{segment, run.first_block, 1}, run.version};
+    }
+  }
+
+ private:
+  // A block that had this version, or a higher one, on every replica.
+  struct KnownBlock {
+    BlockRange range;
+    Version version;          // Zero if there is no such block.
+    bool is_missing = false;  // A later write of another node does not clear this.
+  };
+  // A member of the last epoch that was accepted.
+  struct KnownReplica {
+    ReplicaHistory history;
+    bool was_in_sync = false;
+    bool has_gone_back = false;  // Stays set, because the drive's next restart may hide it.
+    bool has_merged_intact = false;
+    bool has_merged_damaged = false;  // It has the commits that this node saw, but not all their writes.
+  };
+
+  void on_epoch_end() override;
+  void on_epoch_start() override;
+
+  std::optional<int> find_member(const KnownReplica& known) const;
+  bool has_stayed_in_sync(const KnownReplica& known) const;
+  bool has_observations() const;
+  bool has_running_replica() const;
+  void accept_epoch();
+  Task<> verify_in_background();
+  Task<Status> check_epoch(const EpochContext& context);
+  void check_merge_sources(const std::vector<pb::MergeSource>& sources);
+  bool is_first_missed_merge_listed() const;
+  Task<Status> check_sequences(const EpochContext& context);
+  // Returns whether the block still has exactly its known version.
+  static Task<Result<bool>> check_block(const EpochContext& context, KnownBlock& block);
+  bool is_resynchronized(bool are_known_blocks_unchanged) const;
+
+  bool admits_io_ = true;
+  KnownBlock newest_write_;
+  KnownBlock newest_read_;
+  AttachmentIoState& io_state_;
+  MirrorGroup& group_;
+  VolumeId volume_id_;
+  boost::container::small_vector<KnownReplica, 2> known_replicas_;
+  Epoch last_salvage_epoch_{};
+  Epoch accepted_epoch_{};
+  Epoch refused_epoch_{};
+  bool has_served_after_rollback_ = false;  // A replica that has gone back was found in_sync.
+  Semaphore verification_lock_;
+};
+
+}  // namespace twinblock

@@ -1,0 +1,82 @@
+#include "target/data/fair_queue.h"
+
+#include "base/simulation_hooks.h"
+
+namespace twinblock {
+namespace {
+
+// The window shrinks while requests take longer than this, and than the running commit and their own.
+constexpr Duration kMaxStoreLatency = 100ms;
+constexpr int kMaxCommitLatencyPercent = 250;
+constexpr Duration kMaxGrowthLatency = 20ms;
+constexpr uint64_t kMaxLagBytes = 512 << 10;
+
+size_t get_cost_bytes(size_t size_bytes) { return kBlockSize + size_bytes; }
+
+}  // namespace
+
+FairQueue::Slot::Slot(FairQueue& queue, size_t size_bytes)
+    : queue_(queue),
+      cost_bytes_(should_inject_fault("target_full_window") ? kMaxWindowBytes : get_cost_bytes(size_bytes)),
+      running_bytes_(queue.running_bytes_ += cost_bytes_) {}
+
+FairQueue::Slot::~Slot() {
+  queue_.running_bytes_ -= cost_bytes_;
+  while (!queue_.entries_.empty() && queue_.running_bytes_ < queue_.window_bytes_) queue_.start_first_entry();
+}
+
+void FairQueue::Slot::record_latency(Duration latency, Duration commit_latency) const {
+  size_t& window_bytes = queue_.window_bytes_;
+  // On a drive of low bandwidth a larger window makes commits longer, which must not justify that window.
+  Duration& base_latency = queue_.base_commit_latency_;
+  if (commit_latency > 0s && (window_bytes == kMinWindowBytes || commit_latency < base_latency))
+    base_latency = commit_latency;
+  const Duration pipeline_latency = base_latency * kMaxCommitLatencyPercent / 100;
+  const Duration max_latency = std::max(kMaxStoreLatency, pipeline_latency);
+  // Beyond its initial size, the window grows only on a fast drive, which may slow down when its cache is
+  // full.
+  const Duration max_growth_latency =
+      window_bytes < kInitialWindowBytes ? max_latency : std::max(kMaxGrowthLatency, pipeline_latency);
+  if (latency > max_latency) {
+    window_bytes -= std::min(cost_bytes_ / 2, window_bytes - kMinWindowBytes);
+    // By Little's law, a larger window would have had over twice the maximum latency.
+    const auto limit_bytes = static_cast<size_t>(2 * running_bytes_ * max_latency / latency);
+    window_bytes = std::clamp(limit_bytes, kMinWindowBytes, window_bytes);
+  } else if (!queue_.entries_.empty() && latency <= max_growth_latency) {
+    window_bytes = std::min(window_bytes + cost_bytes_ / 2, kMaxWindowBytes);
+  }
+}
+
+FairQueue::Entry::Entry(FairQueue& queue, VolumeId volume_id, size_t size_bytes)
+    : queue_(queue), volume_id_(volume_id), size_bytes_(size_bytes), turn_(queue.environment_) {
+  if (queue.entries_.empty()) queue.flows_.clear();
+  Flow& flow = queue.flows_[volume_id];
+  if (flow.entry_count++ == 0) ++queue.waiting_flow_count_;
+  flow.finish_time = std::max(flow.finish_time, queue.virtual_time_) + get_cost_bytes(size_bytes);
+  position_ = queue.entries_.emplace(flow.finish_time, this);
+}
+
+FairQueue::Entry::~Entry() {
+  if (!slot_) leave_queue();
+}
+
+void FairQueue::Entry::leave_queue() {
+  if (--queue_.flows_.at(volume_id_).entry_count == 0) --queue_.waiting_flow_count_;
+  queue_.entries_.erase(position_);
+}
+
+void FairQueue::start_first_entry() {
+  const auto [finish_time, entry] = *entries_.begin();
+  virtual_time_ += get_cost_bytes(entry->size_bytes_) / waiting_flow_count_;
+  // The lag is a credit for the next volume that starts a backlog.
+  if (finish_time > virtual_time_ + kMaxLagBytes) virtual_time_ = finish_time - kMaxLagBytes;
+  entry->leave_queue();
+  entry->slot_.emplace(*this, entry->size_bytes_);
+  entry->turn_.notify_one();
+}
+
+void FairQueue::release_entries() {
+  while (!entries_.empty()) start_first_entry();
+}
+
+}  // namespace twinblock

@@ -1,0 +1,88 @@
+// T8: shares one drive between volumes. The store serves requests in order, so it gets only a window of them,
+// and the others wait here. They leave in the order of fair queuing: each volume with a backlog
+// gets the same number of bytes, and a small request of any other volume is next.
+#pragma once
+
+#include <map>
+
+#include "base/check.h"
+#include "base/ids.h"
+#include "io/synchronization.h"
+
+namespace twinblock {
+
+class FairQueue {
+ public:
+  // The part of the window that a running request occupies.
+  class Slot {
+   public:
+    Slot(FairQueue& queue, size_t size_bytes);
+    Slot(const Slot&) = delete;
+    Slot& operator=(const Slot&) = delete;
+    ~Slot();
+
+    // Adapts the window to the time that the request has spent in the store.
+    void record_latency(Duration latency, Duration commit_latency) const;
+
+   private:
+    FairQueue& queue_;
+    size_t cost_bytes_;
+    size_t running_bytes_;  // Of the queue, at the start of this request.
+  };
+
+  // A waiting request. From its turn until its destruction it holds a slot.
+  class Entry {
+   public:
+    Entry(FairQueue& queue, VolumeId volume_id, size_t size_bytes);
+    Entry(const Entry&) = delete;
+    Entry& operator=(const Entry&) = delete;
+    ~Entry();
+
+    // Precondition: the queue had no capacity at the construction, and nothing has suspended since.
+    Waiter wait_for_grant() {
+      TWINBLOCK_CHECK(!slot_);
+      return turn_.wait();
+    }
+
+   private:
+    friend class FairQueue;
+    void leave_queue();
+
+    FairQueue& queue_;
+    VolumeId volume_id_;
+    size_t size_bytes_;
+    std::multimap<uint64_t, Entry*>::iterator position_;  // Valid until slot_ is set.
+    std::optional<Slot> slot_;
+    WaitQueue turn_;
+  };
+
+  explicit FairQueue(Environment& environment) : environment_(environment) {}
+
+  // Whether a request may start without an entry.
+  bool has_capacity() const { return running_bytes_ < window_bytes_ && entries_.empty(); }
+  // Gives every entry its turn, for a drive that refuses all requests.
+  void release_entries();
+
+ private:
+  static constexpr size_t kMinWindowBytes = 256 << 10;
+  static constexpr size_t kInitialWindowBytes = 4 << 20;
+  static constexpr size_t kMaxWindowBytes = 32 << 20;
+
+  struct Flow {
+    uint64_t finish_time = 0;  // Of its last entry.
+    size_t entry_count = 0;
+  };
+
+  void start_first_entry();
+
+  Environment& environment_;
+  size_t window_bytes_ = kInitialWindowBytes;
+  size_t running_bytes_ = 0;
+  Duration base_commit_latency_{};           // The lowest since the window was last at its minimum.
+  uint64_t virtual_time_ = 0;                // The bytes that a volume with a permanent backlog has been due.
+  std::multimap<uint64_t, Entry*> entries_;  // By the virtual time at which they would finish.
+  std::map<VolumeId, Flow> flows_;           // Cleared when a backlog starts.
+  size_t waiting_flow_count_ = 0;
+};
+
+}  // namespace twinblock

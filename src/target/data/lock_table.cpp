@@ -1,0 +1,164 @@
+#include "target/data/lock_table.h"
+
+#include <algorithm>
+
+#include "base/simulation_hooks.h"
+
+namespace twinblock {
+namespace {
+
+// Locks are refused below the end of the counter, so that the queued ones still get a token.
+constexpr uint64_t kMaxTokenCounter = (uint64_t{1} << kTokenCounterBits) - (uint64_t{1} << 32);
+
+}  // namespace
+
+void LockTable::QueueEntry::leave_queue() {
+  if (!is_linked()) return;
+  unlink();
+  --table_.attachments_.at(holder_.attachment_id).lock_count;
+  outcome_.notify_all();
+}
+
+template <typename Predicate>
+void LockTable::dequeue_requests(BlockLock& lock, Predicate is_selected) {
+  for (auto position = lock.queue.begin(); position != lock.queue.end();) {
+    QueueEntry& entry = *position++;
+    if (is_selected(entry.holder_)) entry.leave_queue();
+  }
+}
+
+void LockTable::reject_queued_requests() {
+  combiner_.release_all();
+  retried_writes_.remove_all_writes();
+  for (auto& [block, lock] : locks_)
+    dequeue_requests(lock, [](const LockHolder& /*holder*/) { return true; });
+}
+
+void LockTable::begin_epoch(Epoch epoch) {
+  reject_queued_requests();
+  epoch_ = epoch;
+  token_counter_ = grant_count_ = 0;
+  recent_grants_.clear();
+  range_locks_.begin_epoch();
+  // A late lock request of an earlier epoch fails the epoch check, so its id need not be remembered.
+  std::erase_if(attachments_, [](const auto& entry) { return entry.second.lock_count == 0; });
+}
+
+void LockTable::release_all() {
+  reject_queued_requests();
+  locks_.clear();
+  attachments_.clear();
+  range_locks_.release_all();
+}
+
+void LockTable::release_attachment(AttachmentId attachment_id) {
+  range_locks_.release_attachment(attachment_id);
+  if (!attachments_.contains(attachment_id)) return;
+  for (auto entry = locks_.begin(); entry != locks_.end();) {
+    dequeue_requests(entry->second,
+                     [&](const LockHolder& holder) { return holder.attachment_id == attachment_id; });
+    entry = entry->second.holder.attachment_id == attachment_id ? release_lock(entry) : std::next(entry);
+  }
+  attachments_.erase(attachment_id);
+}
+
+std::optional<Token> LockTable::issue_tokens(uint64_t token_count) {
+  if (token_counter_ >= kMaxTokenCounter) return std::nullopt;
+  return make_token(epoch_, std::exchange(token_counter_, token_counter_ + token_count) + 1);
+}
+
+void LockTable::record_grant(const BlockRange& block) {
+  auto& grants = recent_grants_.try_emplace(block.segment.volume_id, kRecordedGrantCount).first->second;
+  grants.push_front({++grant_count_, block.segment.index, block.first_block});
+  retried_writes_.record_grant(block, grant_count_);
+}
+
+bool LockTable::find_grant_after(const BlockRange& range, uint64_t grant_count) const {
+  const auto entry = recent_grants_.find(range.segment.volume_id);
+  if (entry == recent_grants_.end()) return false;
+  for (const Grant& grant : entry->second) {
+    if (grant.count <= grant_count) return false;
+    if (grant.segment_index == range.segment.index && grant.block - range.first_block < range.block_count) {
+      return true;
+    }
+  }
+  return entry->second.full() && retried_writes_.has_grant_after(range, grant_count).value_or(true);
+}
+
+void LockTable::grant_lock(LockMap::value_type& entry, const LockHolder& holder, bool is_lock_owner) {
+  BlockLock& lock = entry.second;
+  lock.holder = holder;
+  lock.token = is_lock_owner ? make_token(epoch_, ++token_counter_) : Token{};
+  lock.grant_time = environment_.get_time();
+  ++attachments_[holder.attachment_id].lock_count;
+  record_grant(entry.first);
+}
+
+LockTable::Outcome LockTable::request_lock(const BlockRange& block, QueueEntry& entry, bool is_lock_owner) {
+  const LockHolder& holder = entry.holder_;
+  const auto position = locks_.lower_bound(block);
+  const bool is_locked = position != locks_.end() && position->first == block;
+  if (is_locked && position->second.holder == holder) return Outcome::kGranted;
+
+  AttachmentLocks& attachment = attachments_[holder.attachment_id];
+  if (is_rule_enabled(ProtocolRule::kLateLockRequest) &&
+      boost::icl::contains(attachment.released_ids, to_integer(holder.lock_id))) {
+    mark_coverage("late_lock_request");
+    return Outcome::kRefused;
+  }
+  if (attachment.lock_count >= kMaxLockCount || token_counter_ >= kMaxTokenCounter) return Outcome::kRefused;
+  if (!is_locked) {
+    grant_lock(*locks_.try_emplace(position, block), holder, is_lock_owner);
+    return Outcome::kGranted;
+  }
+  if (!is_lock_owner) return Outcome::kRefused;
+  position->second.queue.push_back(entry);
+  ++attachment.lock_count;
+  return Outcome::kQueued;
+}
+
+std::optional<Token> LockTable::find_token(const BlockRange& block, const LockHolder& holder) const {
+  const auto entry = locks_.find(block);
+  if (entry == locks_.end() || entry->second.holder != holder) return std::nullopt;
+  return entry->second.token;
+}
+
+std::optional<std::pair<AttachmentId, Duration>> LockTable::find_holder(const BlockRange& block) const {
+  const auto entry = locks_.find(block);
+  if (entry == locks_.end()) return std::nullopt;
+  return std::pair(entry->second.holder.attachment_id, environment_.get_time() - entry->second.grant_time);
+}
+
+LockTable::LockMap::iterator LockTable::release_lock(LockMap::iterator entry) {
+  BlockLock& lock = entry->second;
+  --attachments_.at(lock.holder.attachment_id).lock_count;
+  if (lock.queue.empty()) return locks_.erase(entry);
+  // A request that was resent on a new connection is in the queue twice.
+  const LockHolder next_holder = lock.queue.front().holder_;
+  dequeue_requests(lock, [&](const LockHolder& holder) { return holder == next_holder; });
+  grant_lock(*entry, next_holder, true);
+  return std::next(entry);
+}
+
+void LockTable::unlock(const BlockRange& block, const LockHolder& holder) {
+  auto& released_ids = attachments_[holder.attachment_id].released_ids;
+  released_ids.add(to_integer(holder.lock_id));
+  if (released_ids.iterative_size() > kReleasedIntervalCount)
+    released_ids.add({0, std::next(released_ids.begin())->lower()});
+  const auto entry = locks_.find(block);
+  if (entry == locks_.end()) return;
+  if (entry->second.holder == holder) {
+    release_lock(entry);
+  } else {
+    dequeue_requests(entry->second, [&](const LockHolder& other) { return other == holder; });
+  }
+}
+
+void LockTable::collect_grant_times(std::map<AttachmentId, TimePoint>& grant_times) const {
+  for (const auto& [block, lock] : locks_) {
+    TimePoint& time = grant_times.try_emplace(lock.holder.attachment_id, lock.grant_time).first->second;
+    time = std::min(time, lock.grant_time);
+  }
+}
+
+}  // namespace twinblock
