@@ -1,4 +1,4 @@
-// Times the system calls that a mirrored write needs, on one thread, for the roofline in docs/performance.md.
+// Times the system calls that a mirrored write needs, on one thread, for the roofline in docs/reference/performance.md.
 // Usage: kernel_costs TMPFS_DIRECTORY
 #include <arpa/inet.h>
 #include <fcntl.h>

@@ -1,4 +1,4 @@
-"""The measurements of docs/performance.md. Each returns its figures by name."""
+"""The measurements of docs/reference/performance.md. Each returns its figures by name."""
 
 import contextlib
 import dataclasses

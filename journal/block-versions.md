@@ -20,7 +20,7 @@ remain for read-modify-write on shared volumes.
 
 ## What the first draft got wrong
 
-A seeded model of the design, written before the code, found these. Each is now a rule in `docs/protocol.md`.
+A seeded model of the design, written before the code, found these. Each is now a rule in `docs/internals/protocol.md`.
 A and B are replicas. The rarest appeared twice in 3 million schedules.
 
 | Wrong guess | Counterexample | Rule |

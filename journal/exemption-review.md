@@ -2,7 +2,7 @@
 
 A model that wrote none of these checks read `tests/sim`, `tests/independent` and `src/tools/history/checker.cpp`. For each case that a
 check accepts or the injector avoids, it asked whether a promise excludes the case, or an open bug needs it. Quotations are from
-`docs/consistency.md` unless another page is named.
+`docs/guide/consistency.md` unless another page is named.
 
 ## Excluded by a promise
 
@@ -27,7 +27,7 @@ check accepts or the injector avoids, it asked whether a promise excludes the ca
 
 ## Needed for an open bug
 
-[testing.md](../docs/testing.md#destroyed-data-and-the-operator) lists each with its expected-failure test. The manual excludes the withdrawn
+[testing.md](../docs/internals/testing.md#destroyed-data-and-the-operator) lists each with its expected-failure test. The manual excludes the withdrawn
 faults in words, but they return old data, so they count as open bugs.
 
 ## Which ones a seed needs

@@ -45,7 +45,7 @@ below: they pass with c4c13fd and with automatic salvage avoiding full drives, b
   million and stayed there for seven commits. Nearly every failure had a new cause, so each fix removes little of the rest.
 - Failures were expected to be mostly product bugs. About half of the causes are in the simulator: its damage log, which decides
   what is the excluded case, its operator, or its history search. Several of those corrections accept more results or withdraw more
-  faults; [testing.md](../docs/testing.md) lists them as limits.
+  faults; [testing.md](../docs/internals/testing.md) lists them as limits.
 - A fix for one seed in a million, checked with 5,000 seeds, seemed safe. 5e61788 rolled back acknowledged writes in two seeds of the next
   million, so every protocol change needs a full batch.
 - Runs focused with `--faults` on the kinds of a recent failure were expected to find its variants quickly. Two searches of 150,000 seeds

@@ -27,7 +27,7 @@ One exploratory run at e88ee98, not repeated, located the tail in the event loop
 
 Wrong guess: fio sends bursts whose gaps exceed the spin time, so a longer spin would close the gap. The first
 table shows no gain. The pinned row suggests another cause: a woken thread lands on a spinning one's core, and
-the policy then stops spinning. Commit a76f737 changes that back-off; docs/performance.md has the later figures.
+the policy then stops spinning. Commit a76f737 changes that back-off; docs/reference/performance.md has the later figures.
 
 ### Where the slow 1% is
 

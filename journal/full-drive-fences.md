@@ -46,7 +46,7 @@ F8 at first refused to run beside any writable attachment, so it never ran in a 
 an attachment that is newer than the replica's join and has sent it nothing before this epoch, because that one has no earlier token
 (`test_refused_write_is_readable_after_a_preemption`). A first version ignored only those newer than the epoch, and failed that test. F8 also repeats a failed probe.
 
-**What remains.** `docs/recovery.md` lists the reads that still fail. Beside a writer with an earlier token, a target cannot tell that none of
+**What remains.** `docs/internals/recovery.md` lists the reads that still fail. Beside a writer with an earlier token, a target cannot tell that none of
 its writes is below the zeros. Three replicas cannot be zeroed at once, and earlier data cannot be restored without space.
 
 ## Whether a fenced write can take effect there

@@ -112,7 +112,7 @@ writes of rarely used blocks, and the other writers overwrote those before anybo
 | One machine, single scenarios, while `eviction` was written | 78b72cb | 8 | 971,234 | 9.755 s | 0 |
 | One machine at a load average above 100: all five scenarios twice, and 5 single ones, 3 of them on 2 cores | 552b574, 350aebc | 7 | 1,747,021 | 9.767 s | 0 |
 
-The first two rows are from before the check was extended, and tolerated 0.25 s. [testing.md](../docs/testing.md) lists the
+The first two rows are from before the check was extended, and tolerated 0.25 s. [testing.md](../docs/internals/testing.md) lists the
 faults on 10 machines. There, `history check` also passed 1,082,136 operations at 5cbe4c1 and 1,029,064 at 175a275. The hot
 block among them is for write combining (T7), which needs 8 concurrent writers: more than the independent checker can search.
 

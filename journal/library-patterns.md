@@ -1,6 +1,6 @@
 # The library on patterns other than the main job
 
-`library_benchmark` times each operation of the C API; `docs/library.md` has the table.
+`library_benchmark` times each operation of the C API; `docs/guide/library.md` has the table.
 
 ## Appends of 512 bytes
 
@@ -51,7 +51,7 @@ stays per attachment: with one window per node, a stalled group would stop the l
 Commit 0d485ff, which polls for replies between flushes, made the write on the same node about four times slower. Two alternating
 runs of `library_benchmark` at 4ffbcaf gave 1,990 and 2,404 µs, against 465 and 559 with `kMaxReplyPollCount = 0`; the busy
 volume's rate was the same. The likely cause: each poll lets the busy volume start more chunks within one iteration of the
-loop, and a blocking call returns only between iterations. Remeasuring the table of `docs/library.md` found it.
+loop, and a blocking call returns only between iterations. Remeasuring the table of `docs/guide/library.md` found it.
 
 ## Large IO
 

@@ -50,7 +50,7 @@ The signed token needs no state, is read-only, and ends with the revocation of i
   (`test_revocation_survives_the_loss_of_the_metadata`).
 - `drive drain` could return early: a replica leaves a drive's count when its move starts, not when it ends. Found by
   reading the manager's code. The command waits for the state `drained`.
-- Following `docs/deployment.md` on a minimal Debian 12 under systemd, in QEMU with kernels 6.1 and 6.12, found three
+- Following `docs/guide/deployment.md` on a minimal Debian 12 under systemd, in QEMU with kernels 6.1 and 6.12, found three
   faults that the package test could not:
   - The standard kernel has no ublk driver, so `attach` printed an NBD URI and `mkfs` failed. The page now passes
     `--frontend nbd-device`.

@@ -36,7 +36,7 @@ The runs of B1 to B12 alternated with runs of the tag `baseline` under the same 
 | B6, shared by 8, IOPS per core | 29k in all runs | 30k (29k to 31k) |
 | B7, 4 KiB writes, IOPS | 48k (47k to 48k) | 96k (86k to 100k) |
 | B7, 512-byte writes, IOPS | 7.4k (7.3k to 7.7k); nodes starve | 12.1k (11.1k to 12.6k) |
-| B8 | Cannot run: it lacks `max_recovery_mib_per_second` | See [recovery.md](../docs/recovery.md#measured-figures) |
+| B8 | Cannot run: it lacks `max_recovery_mib_per_second` | See [recovery.md](../docs/internals/recovery.md#measured-figures) |
 | B9 | IO timeouts in all three of its own, earlier runs | No errors |
 | B10, IOPS; p99, µs | 76k (51k to 84k); 1,434 (799 to 1,532) | 83k (73k to 84k); 782 (610 to 905) |
 | B11, writes at 4 x 8, MiB/s | 2,637 (2,007 to 3,625) | 3,905 (3,300 to 4,251) |
@@ -59,7 +59,7 @@ not measured.
 
 ## The library's 4 KiB calls
 
-`library_benchmark` gave these medians in µs, in the runs of [library.md](../docs/library.md#latency). A write took about 60 µs
+`library_benchmark` gave these medians in µs, in the runs of [library.md](../docs/guide/library.md#latency). A write took about 60 µs
 where several nodes wrote the same range.
 
 | Operation | Exclusive | Shared |
@@ -78,7 +78,7 @@ On 17 machines:
   ([journal](scale-test.md#the-release-on-separate-machines)).
 - The clocks of the client machines differed by up to 30 ms, so the history was checked with `--clock-tolerance-ms 30`.
 
-Three efficiencies of the [scale-out](../docs/scale.md#scale-out) miss the goal of 85%. At 64 machines and depth 512 the miss is smaller than the spread of the runs,
+Three efficiencies of the [scale-out](../docs/reference/scale.md#scale-out) miss the goal of 85%. At 64 machines and depth 512 the miss is smaller than the spread of the runs,
 but against the best row the efficiency is 64%. The network sets the results at both depths:
 
 - In every row Twinblock reaches about 95% of the floor or more. The floor's own efficiency at 64 machines is 79% at depth
@@ -90,7 +90,7 @@ but against the best row the efficiency is 64%. The network sets the results at 
 - Placement is not the cause: no target holds more than 1.012 times the mean.
 
 At 13,400 writes per second and pair of machines, 8 million would take about 1,200 of the 4-core machines, if the rate held.
-[performance.md](../docs/performance.md) projects the cores and network for the real deployment.
+[performance.md](../docs/reference/performance.md) projects the cores and network for the real deployment.
 
 ## The independent check
 
@@ -122,7 +122,7 @@ of 384 MiB. One run of four minutes had all of these faults:
 | Power loss on all targets of a build without syncs | Fails, as it must: eight drives are detected as rolled back and two as damaged, no group serves, and reads time out |
 
 The power loss keeps direct writes and tears no block, so only buffered IO tests the syncs; the simulator tears writes.
-[scale.md](../docs/scale.md) has the runs at full size.
+[scale.md](../docs/reference/scale.md) has the runs at full size.
 
 ## Soak
 

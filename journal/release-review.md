@@ -25,14 +25,14 @@ documents and sources below open. No power was cut, so the tests do not show the
 | No directory `fsync` followed the creation of a drive file, or the renaming of a configuration file. The lists of issued and revoked credentials had no `fsync` at all. | A power loss could remove a drive file, restore an old drive list, or drop a revocation that metadata recovery needs. | Synced (`FilesTest`). |
 | The write unit of a block device was its logical sector size. | With 4 KiB physical sectors and 512-byte logical ones, a torn append could damage the previous, acknowledged record. | The write unit follows the physical sector size, or is 4 KiB if that is unknown. Not tested on such a device. An image with a 512-byte write unit does not open on one. |
 | Targets and nodes accept a revoked manager certificate. | A revocation does not lock out a manager. | A revoked manager exits instead of leading, and peers refuse it (`test_security.py`). |
-| `docs/security.md` said that a credential is valid for 30 years. | Control and data connections do not check the dates. | The page says so. |
+| `docs/guide/security.md` said that a credential is valid for 30 years. | Control and data connections do not check the dates. | The page says so. |
 | `NBD_CMD_FLAG_NO_HOLE` allocated nothing, although the protocol requires it to. | With `overcommit` above 1, or sparse drive files, a later write to the range could fail with `ENOSPC`. | The zeros are written as data, and `FAST_ZERO` with it fails with `ENOTSUP` (`NoHoleWritesZerosAsDataAndIsNeverFast`). |
 | ublk cancels a queue safely only once its thread is exiting. | A crash or a planned restart could deadlock the device. | Fixed (`test_ublk_recovery.py`). [front-end-restarts.md](front-end-restarts.md) has this and four smaller windows, of which three remain. |
 | The NVMe host resends a write whose response was sent but not processed. | On a shared volume it could land twice. | The export fails (`NvmeSharedWriteTest`). |
 | Without `DMRSL`, Linux deallocates up to 2 TiB with one command. | The command could outlast the host's timeout, or a planned restart's. | The limit is 2 GiB (`test_nvme_commands.py`). |
 | Flush ignored reservations. | It succeeded where SPDK reports a conflict. | It conflicts (`FlushConflictsWithAReservationThatExcludesWrites`). |
 | nbd never reconnects by itself, and a planned restart closes a connection that is still busy after 15 s. | The device would have stalled for 10 minutes, and then failed. | The next process reconnects it, or fails a shared export. See `test_nbd_device_with_a_request_that_outlasts_a_planned_restart`. |
-| etcd accepts no writes once it exceeds its space quota, until an operator clears the alarm. | No manager can lead. Its log has etcd's message. | `docs/deployment.md` says so. |
+| etcd accepts no writes once it exceeds its space quota, until an operator clears the alarm. | No manager can lead. Its log has etcd's message. | `docs/guide/deployment.md` says so. |
 
 ## NVMe, SQLite and OpenSSL against their documents
 
@@ -68,7 +68,7 @@ The controller reports version 1.4, whose text was not compared.
 | The controller closes right after a C2HTermReq, without waiting 30 s for the host. It ignores `LAST_PDU`. | The lengths decide, and a failed connection holds no memory. |
 | A fused pair whose write may have landed reports the error for both commands. | "Failed fused command" would claim that nothing was written. |
 | Dataset Management deallocates beyond the limits that it reports. | A host that expects zeros gets them. |
-| `CPTPL` cannot turn persistence off, and no reservation notification is sent. | See `docs/attaching.md`. |
+| `CPTPL` cannot turn persistence off, and no reservation notification is sent. | See `docs/guide/attaching.md`. |
 | Identify, log pages and the reservation report take their length from the SGL. | Hosts send equal lengths. |
 | TLS connections end without `close_notify`. | Every message has a length, so a truncation is detected. |
 
@@ -97,7 +97,7 @@ plain disk, so the cause of that one failure is inferred.
 ## Protocol code
 
 A second model, which had written none of it, read `src/client`, `src/target`, `src/recovery` and `src/manager` against
-docs/protocol.md. All findings came from reading; the simulator had run 5 million seeds without reaching them. It found no
+docs/internals/protocol.md. All findings came from reading; the simulator had run 5 million seeds without reaching them. It found no
 use of freed memory across a suspension, and no violation in the data path outside salvage.
 
 | Finding | Consequence | Result |
@@ -152,7 +152,7 @@ marks no more blocks as lost than it must.
 
 ## Maintenance
 
-Includes follow the order in `docs/architecture.md`. A search for repeated lines gave 81 pairs. All are lists of constants
+Includes follow the order in `docs/internals/architecture.md`. A search for repeated lines gave 81 pairs. All are lists of constants
 or fields of the same shape, except three short runs of set-up in unit tests, which stay. Reading found what the search
 cannot: "unsettled" named both a block state and a group state, and the second is now "incomplete".
 

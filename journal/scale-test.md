@@ -49,7 +49,7 @@ The first plan ran a client and a target on every machine. At four machines a qu
 stayed on loopback and flattered the base, so half of the machines are clients and half targets. With 64 writes in
 flight per client machine, the result is 64 divided by the latency, and the latency is the tunnel's: the median
 rose from 4 to 6 ms with the machine count, while no machine used more than 3.7 of its 8 cores. Eight times as many
-writes in flight gave 1.7 times the IOPS, at a median of 24 ms. `docs/scale.md` has the figures.
+writes in flight gave 1.7 times the IOPS, at a median of 24 ms. `docs/reference/scale.md` has the figures.
 
 ## Messages per failover
 

@@ -153,7 +153,7 @@ replica of its epoch has installed a later epoch without it. A write that its ow
 
 ## What the oracle still accepts
 
-- The limits in the table of `docs/testing.md`.
+- The limits in the table of `docs/internals/testing.md`.
 - The explanations of a manager's waits count the targets that ever failed or lost power in the run, not those at one moment.
 - Whether a map is damaged, a seal is stored or a target votes is partly read from the manager's metadata.
 - A client that stayed attached is not counted as a witness, because other clients would still read old data. Unit tests cover it.

@@ -1,7 +1,7 @@
 # Where a write spends its time
 
 The baseline is commit `a7bf712b8352` (tag `baseline`). Shortly before it, single runs of B1 gave 36k and 39k IOPS per
-core with skewed traffic and 53k with uniform traffic, against 83k for `mirror_floor`. `docs/performance.md` has the
+core with skewed traffic and 53k with uniform traffic, against 83k for `mirror_floor`. `docs/reference/performance.md` has the
 roofline and the alternating comparison. The profiles below are single exploratory runs (`perf record -g`, 2 s).
 
 | CPU per mirrored write, µs | B1 clients | B1 targets | B4 clients | B4 targets |

@@ -1,5 +1,5 @@
 -- An exhaustive model, for rumur, of one block in one mirror group: epochs, fencing, rejoin and copy.
--- Rule names are those of docs/protocol.md. model/check overrides the constants.
+-- Rule names are those of docs/internals/protocol.md. model/check overrides the constants.
 --
 -- A request and its reply are one step, and any actor can be delayed between its steps for any time, so
 -- message delay, loss, pauses and partitions need no rules of their own. There are no clocks (G6).

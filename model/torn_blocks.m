@@ -1,4 +1,4 @@
--- An exhaustive model, for rumur, of the per-block decision about a damaged last commit (R7 of docs/protocol.md).
+-- An exhaustive model, for rumur, of the per-block decision about a damaged last commit (R7 of docs/internals/protocol.md).
 -- Each block gets one write. Then all targets stop: any write may be torn, any map page damaged, and any log
 -- end lost. The replicas merge, and afterwards any of them may leave the group.
 --

@@ -1,4 +1,4 @@
--- An exhaustive model, for rumur, of when a restarted replica may serve (E4 and E6 of docs/protocol.md).
+-- An exhaustive model, for rumur, of when a restarted replica may serve (E4 and E6 of docs/internals/protocol.md).
 -- One write is acknowledged at any time. At a restart, a drive may return to an earlier image or drop a damaged
 -- last commit, and its incarnation may leave a witness. A seal and a counter are the same here.
 --

@@ -1,4 +1,4 @@
-/* The Twinblock client library. See docs/library.md.
+/* The Twinblock client library. See docs/guide/library.md.
  *
  * Offsets and sizes are multiples of 512 bytes. Each 4 KiB block of a request is atomic and linearizable. A
  * write that succeeds is durable on every replica. A write that fails may still take effect, but never over a

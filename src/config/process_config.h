@@ -1,4 +1,4 @@
-// The configuration files of managers and targets. docs/deployment.md describes every key.
+// The configuration files of managers and targets. docs/guide/deployment.md describes every key.
 #pragma once
 
 #include <string>

@@ -19,7 +19,7 @@ ls /usr/share/doc/{twinblock,libtwinblock1,libtwinblock-dev}/copyright
 # The commands of the deployment manual that create and install files, as they are written.
 mkdir manual
 getent passwd etcd || adduser --quiet --system --no-create-home etcd
-manual_path=/usr/share/doc/twinblock/deployment.md
+manual_path=/usr/share/doc/twinblock/guide/deployment.md
 {
   echo 'ln -s etcd-authority/authority.crt .'
   grep -E '^(twinblock (cluster init|credential issue)|export TWINBLOCK_CLUSTER=~|install |sed |cp )' $manual_path

@@ -50,7 +50,7 @@ def read_header_salts(path):
 
 
 def get_checkpoint_offset(path):
-    """Returns 0 before the first checkpoint (docs/store-format.md)."""
+    """Returns 0 before the first checkpoint (docs/internals/store-format.md)."""
     return struct.unpack("<Q", read_bytes(path, 56, 8))[0] * SECTOR_SIZE
 
 

@@ -1,4 +1,4 @@
-"""The rolling upgrade of docs/operations.md, from each earlier release and under verified load."""
+"""The rolling upgrade of docs/operations/operations.md, from each earlier release and under verified load."""
 
 import os
 import shutil

@@ -1,4 +1,4 @@
-"""Checks records of recorder.py against docs/consistency.md. Exits with 1 on any violation."""
+"""Checks records of recorder.py against docs/guide/consistency.md. Exits with 1 on any violation."""
 
 import argparse
 import collections

@@ -14,7 +14,7 @@ from recorded_cluster import RecordedCluster
 from recorder import VOLUME_SIZE
 
 NVME_PORT = 4420
-# The resend window of docs/attaching.md. The margins cover the reconnect and the requests in flight.
+# The resend window of docs/guide/attaching.md. The margins cover the reconnect and the requests in flight.
 WINDOW_REQUEST_COUNT = 512 + 32
 NEW_CONNECTION_WINDOW_SECONDS = 5 + 3
 OPEN_CONNECTION_WINDOW_SECONDS = 60 + 3

@@ -1,4 +1,4 @@
-// The bytes that groups use on their drives, and the copies that fit (docs/manager.md, "Space").
+// The bytes that groups use on their drives, and the copies that fit (docs/internals/manager.md, "Space").
 #pragma once
 
 #include "manager/state/cluster_state.h"

@@ -12,7 +12,7 @@ using Report = nlohmann::ordered_json;
 
 // The IOPS and latencies of the IO that completed in one interval.
 Report summarize_interval(const WorkloadPlan& plan, const SharedState& shared, size_t interval_index);
-// docs/benchmarking.md describes the fields.
+// docs/reference/benchmarking.md describes the fields.
 Report create_report(const WorkloadPlan& plan, const SharedState& shared, const CpuUsage& cpu);
 
 std::string format_interval(const Report& interval);

@@ -1,4 +1,4 @@
-// Checks a history against G2, G3 and the rule for failed writes (docs/protocol.md):
+// Checks a history against G2, G3 and the rule for failed writes (docs/internals/protocol.md):
 //
 // - Each block is linearizable.
 // - No write of an attachment takes effect after its fence or detach, or a conflicting attach, has returned.

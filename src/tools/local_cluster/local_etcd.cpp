@@ -121,7 +121,7 @@ class LocalEtcd {
         "--log-level=error",
         // A member that returns from a pause or a partition does not force an election.
         "--pre-vote",
-        // As in docs/deployment.md: etcd replaces its leader before a standby manager takes over.
+        // As in docs/guide/deployment.md: etcd replaces its leader before a standby manager takes over.
         "--heartbeat-interval=50", "--election-timeout=500",
         // etcd keeps this many requests in memory. Its default is 100,000.
         "--snapshot-count=5000",

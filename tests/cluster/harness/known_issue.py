@@ -1,4 +1,4 @@
-"""Expected failures for the known issues of README.md."""
+"""Expected failures for the rows of docs/known-issues.md."""
 
 import contextlib
 
