@@ -1,5 +1,5 @@
-// Times the system calls that a mirrored write needs, on one thread, for the roofline in docs/reference/performance.md.
-// Usage: kernel_costs TMPFS_DIRECTORY
+// Times the system calls that a mirrored write needs, on one thread, for the roofline in
+// docs/reference/performance.md. Usage: kernel_costs TMPFS_DIRECTORY
 #include <arpa/inet.h>
 #include <fcntl.h>
 #include <fmt/core.h>

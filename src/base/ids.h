@@ -8,6 +8,7 @@ namespace twinblock {
 
 // Distinct integer types. Zero means "none". Volume and attachment ids are never reused.
 enum class VolumeId : uint64_t {};
+enum class LayerId : uint64_t {};  // The key under which a store keeps the blocks of a volume.
 enum class AttachmentId : uint64_t {};
 enum class GroupId : uint32_t {};
 enum class Epoch : uint32_t {};
@@ -46,16 +47,21 @@ struct Version {
 
 constexpr Version make_version(Token token, uint64_t minor) { return {to_integer(token), minor}; }
 
-// A segment belongs to one group for life. The index is unique within the volume.
+// The first layer of a volume has the id of that volume.
+constexpr LayerId get_first_layer_id(VolumeId volume_id) { return LayerId{to_integer(volume_id)}; }
+
+// A segment belongs to one group for life. The index is unique within the layer.
 struct SegmentId {
   GroupId group_id{};
   uint32_t index = 0;
-  VolumeId volume_id{};
+  LayerId layer_id{};
+  // For authorization, layouts and fairness. Each volume has exactly one layer.
+  constexpr VolumeId get_volume_id() const { return VolumeId{to_integer(layer_id)}; }
   auto operator<=>(const SegmentId&) const = default;
 };
 
 inline uint64_t hash_value(const SegmentId& segment) {
-  return to_integer(segment.volume_id) * 0x9e3779b97f4a7c15 + segment.index;
+  return to_integer(segment.layer_id) * 0x9e3779b97f4a7c15 + segment.index;
 }
 
 struct BlockRange {

@@ -12,7 +12,7 @@ void LostRangeList::add_blocks(BlockRange range, const VolumeLayout& layout, uin
     const uint32_t block_count = is_full ? range.block_count : std::min(range.block_count, unit_block_count);
     const uint64_t first_block = layout.get_volume_block(range.segment, range.first_block);
     const uint64_t last_block = layout.get_volume_block(range.segment, range.first_block + block_count - 1);
-    add_range({range.segment.volume_id, first_block, last_block + 1, block_count}, is_full);
+    add_range({range.segment.get_volume_id(), first_block, last_block + 1, block_count}, is_full);
     range.first_block += block_count;
     range.block_count -= block_count;
   }

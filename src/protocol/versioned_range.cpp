@@ -6,7 +6,7 @@ namespace twinblock {
 
 pb::VersionedRange make_versioned_range(const BlockRange& range, Version version) {
   pb::VersionedRange entry;
-  entry.set_volume_id(to_integer(range.segment.volume_id));
+  entry.set_volume_id(to_integer(range.segment.layer_id));
   entry.set_segment_index(range.segment.index);
   entry.set_first_block(range.first_block);
   entry.set_block_count(range.block_count);
@@ -16,7 +16,7 @@ pb::VersionedRange make_versioned_range(const BlockRange& range, Version version
 }
 
 BlockRange get_block_range(GroupId group_id, const pb::VersionedRange& entry) {
-  return {{.group_id = group_id, .index = entry.segment_index(), .volume_id = VolumeId{entry.volume_id()}},
+  return {{.group_id = group_id, .index = entry.segment_index(), .layer_id = LayerId{entry.volume_id()}},
           entry.first_block(),
           entry.block_count()};
 }

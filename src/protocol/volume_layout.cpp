@@ -40,7 +40,7 @@ BlockRange VolumeLayout::make_range(const Extent& extent, size_t column, uint64_
   const auto index = static_cast<uint32_t>(
       extent.first_segment_index + column_block / kMaxSegmentBlockCount * extent.group_ids.size() + column);
   const auto first_block = static_cast<uint32_t>(column_block % kMaxSegmentBlockCount);
-  return {{extent.group_ids[column], index, volume_id_},
+  return {{extent.group_ids[column], index, get_first_layer_id(volume_id_)},
           first_block,
           static_cast<uint32_t>(std::min<uint64_t>(block_count, kMaxSegmentBlockCount - first_block))};
 }

@@ -16,7 +16,7 @@ constexpr GroupId kHashGroupId{UINT32_MAX};
 struct HashFields {
   uint32_t segment_index = 0;
   uint32_t checksum = 0;
-  VolumeId volume_id{};
+  LayerId layer_id{};
   Version version;
 };
 using HashArray = std::array<uint32_t, kHashesPerEntry>;
@@ -40,7 +40,7 @@ void append_hash_entries(std::span<const uint32_t> hashes, std::vector<LogEntry>
     std::copy_n(hashes.begin() + index, std::min(values.size(), hashes.size() - index), values.begin());
     const auto fields = std::bit_cast<HashFields>(values);
     entries.push_back(LogEntry::from_run(
-        EntryKind::kSettle, {kHashGroupId, fields.segment_index, fields.volume_id},
+        EntryKind::kSettle, {kHashGroupId, fields.segment_index, fields.layer_id},
         {.block_count = 1, .version = fields.version, .checksum = fields.checksum, .flags = kRunZero}));
   }
 }
@@ -52,7 +52,7 @@ std::vector<HashedEntry> list_data_extents(std::span<const LogEntry> entries) {
     const LogEntry& entry = entries[index];
     if (entry.get_kind() == EntryKind::kWrite && entry.extent.has_data()) extents.push_back({entry.extent});
     if (entry.get_kind() != EntryKind::kSettle || entry.segment.group_id != kHashGroupId) continue;
-    const HashFields fields{entry.segment.index, entry.extent.checksum, entry.segment.volume_id,
+    const HashFields fields{entry.segment.index, entry.extent.checksum, entry.segment.layer_id,
                             entry.extent.version};
     for (const uint32_t hash : std::bit_cast<HashArray>(fields)) {
       if (hashed_count < extents.size()) extents[hashed_count++].hash = hash;

@@ -1,5 +1,5 @@
-// The clean stop of a shard. The planned stop moves the epochs away (R6). The seal closes admission permanently,
-// drains the drives and stores their final commit sequences at the manager (E6).
+// The clean stop of a shard. The planned stop moves the epochs away (R6). The seal closes admission
+// permanently, drains the drives and stores their final commit sequences at the manager (E6).
 #pragma once
 
 #include <set>

@@ -94,7 +94,7 @@ std::span<const AttachmentId> VolumeTable::list_attachments_with_tag(HolderTag t
 }
 
 uint32_t VolumeTable::look_up_block_count(const SegmentId& segment) {
-  const VolumeLayout* layout = find_layout(segment.volume_id);
+  const VolumeLayout* layout = find_layout(segment.get_volume_id());
   const std::optional<BlockRange> range = layout == nullptr ? std::nullopt : layout->find_segment(segment);
   return range ? segment_block_counts_[segment] = range->block_count : 0;
 }

@@ -22,7 +22,7 @@ void VolumeUsageReporter::add_to_report(TargetDrive& drive, TimePoint now, pb::P
   for (const auto& [group_id, replica] : drive.get_replicas()) {
     std::map<VolumeId, uint64_t> bytes_by_volume;
     for (const SegmentId& segment : store.list_segments(group_id)) {
-      bytes_by_volume[segment.volume_id] += store.get_used_bytes(segment);
+      bytes_by_volume[segment.get_volume_id()] += store.get_used_bytes(segment);
     }
     pb::VolumeUsage& usage = *report.add_volume_usages();
     usage.set_drive_uuid(store.get_identity().drive_uuid);

@@ -47,7 +47,7 @@ void ResumeAudit::observe_request(const RequestHeader& header) {
   const Resume& resume = resumes_.at(predecessor->second);
   if (resume.is_answered) return;
   context_.count_event("check.resumed_group");
-  if (repair_times_[{segment.volume_id, segment.group_id}] >= resume.start_time) return;
+  if (repair_times_[{segment.get_volume_id(), segment.group_id}] >= resume.start_time) return;
   context_.report_violation("F1", fmt::format("attachment {} used group {} before the fence of attachment {}",
                                               to_integer(header.attachment_id), to_integer(segment.group_id),
                                               to_integer(predecessor->second)));

@@ -48,7 +48,7 @@ std::string format_message(const DataRequest& request) {
       "#{} {} group {} epoch {} attachment {} volume {} blocks {}+{} mode {} lock {} grants {}{}",
       header.request_id, opcode < kNames.size() ? kNames.at(opcode) : "unknown",
       to_integer(header.range.segment.group_id), to_integer(header.epoch), to_integer(header.attachment_id),
-      to_integer(header.range.segment.volume_id), header.range.first_block, header.range.block_count,
+      to_integer(header.range.segment.get_volume_id()), header.range.first_block, header.range.block_count,
       to_integer(header.read_mode), to_integer(header.lock_id), header.grant_count, format_runs(request));
 }
 

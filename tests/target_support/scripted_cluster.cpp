@@ -216,7 +216,8 @@ RawRequest ScriptedCluster::make_request(Opcode opcode, AttachmentId attachment_
                       .epoch = Epoch{record.epoch()},
                       .attachment_id = attachment_id,
                       .range = {kSegment, first_block, block_count}}};
-  if (attachment_id == kOtherVolumeWriter) request.header.range.segment.volume_id = kOtherVolumeId;
+  if (attachment_id == kOtherVolumeWriter)
+    request.header.range.segment.layer_id = get_first_layer_id(kOtherVolumeId);
   return request;
 }
 

@@ -3,13 +3,13 @@
 #include <boost/container/flat_map.hpp>
 #include <boost/container/flat_set.hpp>
 
-#include "client/io/chunk_window.h"
 #include "client/control/client_node.h"
-#include "client/io/congestion_window.h"
-#include "client/mirror/group_channel.h"
 #include "client/control/load_meter.h"
 #include "client/control/node_services.h"
+#include "client/io/chunk_window.h"
+#include "client/io/congestion_window.h"
 #include "client/io/rate_limiter.h"
+#include "client/mirror/group_channel.h"
 #include "protocol/control_channel.h"
 #include "protocol/volume_layout.h"
 

@@ -186,7 +186,8 @@ Task<Status> GroupChannel::update_block(const IoContext& io, BlockUpdate update)
 Task<Status> GroupChannel::probe_replicas(const IoContext& io, VolumeId volume_id) {
   for (;;) {
     const EpochContext context(io, *group_);
-    ReplicaFanOut fan_out(context, {.segment = {.group_id = group_->get_id(), .volume_id = volume_id}});
+    ReplicaFanOut fan_out(
+        context, {.segment = {.group_id = group_->get_id(), .layer_id = get_first_layer_id(volume_id)}});
     if (context.members.is_serving) {
       fan_out.send(context.members.all, Opcode::kProbe);
     } else {
@@ -199,7 +200,8 @@ Task<Status> GroupChannel::probe_replicas(const IoContext& io, VolumeId volume_i
 
 Task<Status> GroupChannel::contact_replicas(const IoContext& io, VolumeId volume_id) {
   if (!io_state_.is_exclusive || has_exclusive_token()) return probe_replicas(io, volume_id);
-  return acquire_exclusive_token(io, {.group_id = group_->get_id(), .volume_id = volume_id});
+  return acquire_exclusive_token(io,
+                                 {.group_id = group_->get_id(), .layer_id = get_first_layer_id(volume_id)});
 }
 
 }  // namespace twinblock

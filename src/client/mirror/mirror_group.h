@@ -7,9 +7,9 @@
 #include <memory>
 #include <vector>
 
-#include "client/transport/connection_pool.h"
 #include "client/io/io_context.h"
 #include "client/mirror/replica_latency.h"
+#include "client/transport/connection_pool.h"
 #include "protocol/group_record.h"
 
 namespace twinblock {

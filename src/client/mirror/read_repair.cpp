@@ -172,7 +172,7 @@ Task<Status> read_without_space(const EpochContext& context, BlockRange range, R
   if (!context.is_current()) co_return ErrorCode::kStaleEpoch;
   // F1: a fenced write must not take effect after a read has missed it.
   parts = resolve_parts_without_space(views, context.members, range,
-                                      !context.group.is_volume_unrepaired(range.segment.volume_id));
+                                      !context.group.is_volume_unrepaired(range.segment.get_volume_id()));
   // A syncing replica may omit only the data that all in_sync ones have.
   for (const ReplicaMask mask :
        {context.members.in_sync, static_cast<ReplicaMask>(~context.members.in_sync)}) {

@@ -87,7 +87,8 @@ ProbeVerdict ProbeCoordinator::evaluate_result(const pb::ProbeResult* result, Du
                                                                                      : ProbeVerdict::kHealthy;
 }
 
-ProbeVerdict ProbeCoordinator::evaluate_link(const Shard& prober, const Shard& subject, Duration baseline) const {
+ProbeVerdict ProbeCoordinator::evaluate_link(const Shard& prober, const Shard& subject,
+                                             Duration baseline) const {
   if (is_link_unanswered(subject, prober)) return ProbeVerdict::kUnanswered;
   return evaluate_result(find_probe_result(prober, subject.address), baseline);
 }

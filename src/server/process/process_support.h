@@ -13,8 +13,8 @@ constexpr std::string_view kRegisteredNotification = "STATUS=registered";
 // The main thread takes this name when it begins to stop, so that `cluster up` waits for the exit.
 constexpr const char* kStoppingThreadName = "twinblock-stop";
 
-// Delivers signals to an event loop. The constructor blocks them permanently, so construct it before any thread,
-// and thus before any UringEnvironment. Child processes inherit the blocked set.
+// Delivers signals to an event loop. The constructor blocks them permanently, so construct it before any
+// thread, and thus before any UringEnvironment. Child processes inherit the blocked set.
 class SignalReceiver {
  public:
   explicit SignalReceiver(std::initializer_list<int> signals = {SIGTERM, SIGINT});

@@ -95,7 +95,7 @@ Task<> DataConnection::run_queued_request(DataRequest request, Replica& replica)
   request.data = data;
   const size_t size_bytes = header.opcode == Opcode::kRead ? get_max_reply_bytes(header) : data.size();
   const MemoryReservation reservation(*this, replica, size_bytes + request.runs.size() * sizeof(BlockRun));
-  FairQueue::Entry entry(get_queue(replica), header.range.segment.volume_id, size_bytes);
+  FairQueue::Entry entry(get_queue(replica), header.range.segment.get_volume_id(), size_bytes);
   co_await entry.wait_for_grant();
   Replica* current_replica = shard_.find_replica(header);
   if (const Status status = admit_request(shard_, peer_, header, current_replica); !status.is_ok())
@@ -122,7 +122,8 @@ void DataConnection::execute_request(DataRequest& request, Replica* replica) {
       if (const Status status = check_probed_lock(header, locks, shard_.volumes); !status.is_ok())
         return send_error(header, replica, status);
       if ((header.flags & kRequestRepairLacksSpace) != 0)
-        replica->get_repair_delegates().record_no_space(header.range.segment.volume_id, peer_.principal);
+        replica->get_repair_delegates().record_no_space(header.range.segment.get_volume_id(),
+                                                        peer_.principal);
       return handle_probe(header, *replica);
     case Opcode::kToken:
       return handle_token_request(header, *replica);

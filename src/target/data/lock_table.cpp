@@ -68,13 +68,13 @@ std::optional<Token> LockTable::issue_tokens(uint64_t token_count) {
 }
 
 void LockTable::record_grant(const BlockRange& block) {
-  auto& grants = recent_grants_.try_emplace(block.segment.volume_id, kRecordedGrantCount).first->second;
+  auto& grants = recent_grants_.try_emplace(block.segment.get_volume_id(), kRecordedGrantCount).first->second;
   grants.push_front({++grant_count_, block.segment.index, block.first_block});
   retried_writes_.record_grant(block, grant_count_);
 }
 
 bool LockTable::find_grant_after(const BlockRange& range, uint64_t grant_count) const {
-  const auto entry = recent_grants_.find(range.segment.volume_id);
+  const auto entry = recent_grants_.find(range.segment.get_volume_id());
   if (entry == recent_grants_.end()) return false;
   for (const Grant& grant : entry->second) {
     if (grant.count <= grant_count) return false;

@@ -102,8 +102,7 @@ void RangeLockTable::record_version(AttachmentId attachment_id, Token token) {
   auto& tokens = records_[attachment_id].tokens;
   tokens.insert(tokens.end(), token);
   // In bulk, to move few elements per write.
-  if (tokens.size() == 2 * kStoredVersionCount)
-    tokens.erase(tokens.begin(), tokens.nth(kStoredVersionCount));
+  if (tokens.size() == 2 * kStoredVersionCount) tokens.erase(tokens.begin(), tokens.nth(kStoredVersionCount));
 }
 
 bool RangeLockTable::has_received_version(AttachmentId attachment_id, Token token) const {

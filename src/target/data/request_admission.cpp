@@ -49,7 +49,7 @@ Status check_range(const RequestHeader& header, VolumeTable& volumes) {
   const BlockRange& range = header.range;
   if (range.get_end_block() <= volumes.get_block_count(range.segment)) return {};
   return make_error(ErrorCode::kOutOfRange, "volume {} has no blocks [{}, {}) in segment {} of group {}",
-                    to_integer(range.segment.volume_id), range.first_block, range.get_end_block(),
+                    to_integer(range.segment.get_volume_id()), range.first_block, range.get_end_block(),
                     range.segment.index, to_integer(range.segment.group_id));
 }
 
@@ -66,7 +66,8 @@ Status admit_agent(ShardContext& shard, const DataPeer& peer, const RequestHeade
     const auto& members = replica.get_active_record().replicas();
     is_allowed = is_repair &&
                  std::ranges::find(members, peer.identity.name, &pb::Replica::target_name) != members.end();
-  } else if (replica.get_repair_delegates().is_delegate(header.range.segment.volume_id, peer.principal)) {
+  } else if (replica.get_repair_delegates().is_delegate(header.range.segment.get_volume_id(),
+                                                        peer.principal)) {
     is_allowed = is_repair;
   } else if (peer.identity.role == Role::kAdministrator) {
     if (!replica.admits_clients()) return ErrorCode::kNotReady;
@@ -79,13 +80,14 @@ Status admit_agent(ShardContext& shard, const DataPeer& peer, const RequestHeade
                       to_integer(opcode), to_integer(segment.group_id));
   }
   if (opcode == Opcode::kProbe) return {};
-  if (shard.volumes.find_volume(segment.volume_id) != nullptr) return check_range(header, shard.volumes);
-  if (!shard.volumes.is_deleted(segment.volume_id)) return ErrorCode::kNotReady;
-  return make_error(ErrorCode::kNotFound, "volume {} has been deleted", to_integer(segment.volume_id));
+  if (shard.volumes.find_volume(segment.get_volume_id()) != nullptr)
+    return check_range(header, shard.volumes);
+  if (!shard.volumes.is_deleted(segment.get_volume_id())) return ErrorCode::kNotReady;
+  return make_error(ErrorCode::kNotFound, "volume {} has been deleted", to_integer(segment.get_volume_id()));
 }
 
 Status refuse_unknown_attachment(const ShardContext& shard, const RequestHeader& header) {
-  const VolumeId volume_id = header.range.segment.volume_id;
+  const VolumeId volume_id = header.range.segment.get_volume_id();
   const VolumeEntry* volume = shard.volumes.find_volume(volume_id);
   const bool is_fenced = volume == nullptr
                              ? shard.volumes.is_deleted(volume_id)
@@ -122,10 +124,10 @@ Status admit_attachment(ShardContext& shard, const DataPeer& peer, const Request
   }
   const bool is_known_connection = attachment->connection_id == peer.connection_id;
   if ((!is_known_connection && *attachment->principal != peer.principal) ||
-      attachment->volume_id != header.range.segment.volume_id) {
+      attachment->volume_id != header.range.segment.get_volume_id()) {
     return make_error(ErrorCode::kPermissionDenied, "{} does not hold attachment {} of volume {}",
                       peer.principal, to_integer(header.attachment_id),
-                      to_integer(header.range.segment.volume_id));
+                      to_integer(header.range.segment.get_volume_id()));
   }
   attachment->connection_id = peer.connection_id;
   TWINBLOCK_RETURN_IF_ERROR(check_access(header, *attachment));

@@ -19,8 +19,8 @@ void LostBlockCounter::update_counts() {
 Task<> LostBlockCounter::count_segments(std::map<SegmentId, uint64_t> hints) {
   const TimePoint start = agent_.environment.get_time();
   for (const auto& [segment, change_count] : hints) {
-    if (agent_.volumes.find_layout(segment.volume_id) == nullptr) continue;
-    const uint64_t size_bytes = agent_.volumes.get_size_bytes(segment.volume_id);
+    if (agent_.volumes.find_layout(segment.get_volume_id()) == nullptr) continue;
+    const uint64_t size_bytes = agent_.volumes.get_size_bytes(segment.get_volume_id());
     const SegmentCount& previous = counts_[segment];
     if (previous.change_count == change_count && previous.volume_size_bytes == size_bytes) continue;
     const SegmentCount count{.change_count = change_count, .volume_size_bytes = size_bytes};
@@ -36,7 +36,7 @@ Task<> LostBlockCounter::count_segment(SegmentId segment, SegmentCount count) {
   for (BlockRange range{segment, 0, kMaxSegmentBlockCount}; range.block_count > 0;) {
     RunBuffer metadata;
     if (!(co_await store_.read(range, ReadMode::kMetadata, metadata)).is_ok()) co_return;
-    const VolumeLayout* layout = agent_.volumes.find_layout(segment.volume_id);
+    const VolumeLayout* layout = agent_.volumes.find_layout(segment.get_volume_id());
     if (layout == nullptr) co_return;
     const bool is_in_layout = layout->find_segment(segment).has_value();
     for (const BlockRun& run : metadata.runs) {
@@ -60,11 +60,11 @@ void LostBlockCounter::add_to_report(pb::DriveReport& report) const {
   std::map<GroupId, pb::UnreadableBlocks> groups;
   std::set<std::pair<GroupId, VolumeId>> listed_volumes;
   for (const auto& [segment, count] : counts_) {
-    if (count.block_count == 0 || agent_.volumes.find_layout(segment.volume_id) == nullptr) continue;
+    if (count.block_count == 0 || agent_.volumes.find_layout(segment.get_volume_id()) == nullptr) continue;
     pb::UnreadableBlocks& blocks = groups[segment.group_id];
     blocks.set_group_id(to_integer(segment.group_id));
     blocks.set_block_count(std::min<uint64_t>(blocks.block_count() + count.block_count, UINT32_MAX));
-    if (listed_volumes.emplace(segment.group_id, segment.volume_id).second)
+    if (listed_volumes.emplace(segment.group_id, segment.get_volume_id()).second)
       *blocks.add_ranges() = count.first_range;
   }
   for (auto& [group_id, blocks] : groups) *report.add_lost_blocks() = std::move(blocks);

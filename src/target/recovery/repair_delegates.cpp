@@ -19,8 +19,9 @@ std::optional<pb::RepairDelegation> RepairDelegates::add_delegate(pb::RepairDele
   std::erase_if(expiry_times_, [&](const auto& entry) { return entry.second <= now; });
   expiry_times_[{volume_id, delegation.principal()}] = now + kDelegationLifetime;
   additions_.notify_all();
-  for (const BlockRange& range : context_.store.list_unsettled(
-           {context_.get_group_id(), volume_id, now - kMinDelegatedWriteAge, kMaxDelegatedRangeCount})) {
+  for (const BlockRange& range :
+       context_.store.list_unsettled({context_.get_group_id(), get_first_layer_id(volume_id),
+                                      now - kMinDelegatedWriteAge, kMaxDelegatedRangeCount})) {
     pb::VersionedRange& entry = *delegation.add_ranges();
     entry.set_segment_index(range.segment.index);
     entry.set_first_block(range.first_block);
@@ -64,7 +65,7 @@ Task<Status> RepairDelegates::wait_for_repair(std::vector<BlockRange> ranges) {
       for (;;) {
         const RunList remaining_runs = co_await read_unsettled_runs(get_run_range(range.segment, run));
         if (std::ranges::count(remaining_runs, run.version, &BlockRun::version) == 0) break;
-        const auto report = no_space_times_.find(range.segment.volume_id);
+        const auto report = no_space_times_.find(range.segment.get_volume_id());
         if (report != no_space_times_.end() && report->second >= start_time) co_return ErrorCode::kNoSpace;
         co_await sleep_for(context_.agent.environment, kPollInterval);
       }

@@ -73,7 +73,7 @@ pb::UnreadableBlocks UnreadableBlockList::make_report(const VolumeCatalog& volum
   pb::UnreadableBlocks report;
   LostRangeList ranges;
   for (const auto& [block, entry] : blocks_) {
-    const VolumeId volume_id = block.segment.volume_id;
+    const VolumeId volume_id = block.segment.get_volume_id();
     const VolumeLayout* layout = volumes.find_layout(volume_id);
     if (layout == nullptr || entry.awaits_space) continue;
     if (report.block_count() < kMaxReportedBlockCount)

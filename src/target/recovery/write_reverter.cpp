@@ -37,7 +37,7 @@ bool WriteReverter::refuses_repair(const SegmentId& segment, RunSpan runs) const
 
 Task<> WriteReverter::revert_segments(VolumeId volume_id, std::function<bool()> has_writer) {
   for (BlockRange rest : context_.agent.volumes.list_segments(context_.get_group_id())) {
-    while (rest.segment.volume_id == volume_id && rest.block_count > 0 && !has_writer() &&
+    while (rest.segment.get_volume_id() == volume_id && rest.block_count > 0 && !has_writer() &&
            !context_.is_deleted(rest.segment)) {
       const BlockRange range = rest;
       const Result<RunList> runs = co_await select_blocks(rest, has_writer);

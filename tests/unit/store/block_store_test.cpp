@@ -241,7 +241,7 @@ TEST(StoreRestart, ReadsZoneSummariesInsteadOfTheDataOfALongTail) {
   for (uint32_t block = 0; block < kMaxSegmentBlockCount;) {
     WriteRequest request;
     for (uint32_t count = 0; count < kMaxRunCount; ++count, block += 2) request.add(block, 1, 1, kRunZero);
-    harness.write(request, {GroupId{2}, 0, VolumeId{2}});
+    harness.write(request, {GroupId{2}, 0, LayerId{2}});
   }
   harness.simulation.run_for(5s);
   for (uint32_t block = 0; block < kBlockCount; block += 4) harness.write({block, 4, 2});

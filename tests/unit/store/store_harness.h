@@ -11,7 +11,7 @@
 
 namespace twinblock {
 
-constexpr SegmentId kSegment{GroupId{1}, 0, VolumeId{1}};
+constexpr SegmentId kSegment{GroupId{1}, 0, LayerId{1}};
 
 // RC_PARAMS="seed=N max_success=M" explores further.
 inline void set_default_property_parameters() {

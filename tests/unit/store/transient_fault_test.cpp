@@ -6,7 +6,7 @@
 namespace twinblock {
 namespace {
 
-constexpr SegmentId kOtherSegment{kSegment.group_id, 1, kSegment.volume_id};
+constexpr SegmentId kOtherSegment{kSegment.group_id, 1, kSegment.layer_id};
 
 class TransientFaultTest : public testing::Test, public StoreHarness {
  public:
