@@ -1,4 +1,4 @@
-# These need a running cluster, so tests/cluster/test_library.py runs them and ctest does not.
+# These need a running cluster, so tests/cluster/client/test_library.py runs them and ctest does not.
 add_executable(library_scenarios control_scenarios.cpp event_loop_scenarios.cpp host_process_scenarios.cpp
                library_scenarios.cpp lifetime_scenarios.cpp)
 target_link_libraries(library_scenarios PRIVATE twinblock_shared GTest::gmock GTest::gtest_main PkgConfig::liburing

@@ -5,6 +5,7 @@ import json
 import subprocess
 
 import nbd
+import pytest
 
 from harness.machine import BINARY_DIRECTORY, wait_until
 
@@ -133,3 +134,16 @@ def mount_filesystem(cluster, device):
         yield mount_directory
     finally:
         wait_until(lambda: subprocess.run(["umount", mount_directory]).returncode == 0, "umount")
+
+
+def create_volumes_on_disjoint_targets(cluster):
+    names_by_targets = {}
+    for index in range(100):
+        name = cluster.create_volume(f"volume-{index}", "1M")
+        groups = cluster.show_volume(name)["groups"]
+        target_ids = frozenset(replica["target"] for group in groups for replica in group["replicas"])
+        for other_ids, other_name in names_by_targets.items():
+            if target_ids.isdisjoint(other_ids):
+                return other_name, name, target_ids
+        names_by_targets[target_ids] = name
+    pytest.fail("no two volumes have disjoint targets")

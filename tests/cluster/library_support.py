@@ -3,6 +3,7 @@
 import ctypes
 import os
 import struct
+import subprocess
 import unittest.mock
 from queue import SimpleQueue
 
@@ -89,3 +90,21 @@ class LibraryVolume:
         """Expects success. The type is write-exclusive."""
         change = struct.pack("iiQQ?7x", action, WRITE_EXCLUSIVE, current_key, other_key, ignore_current_key)
         assert self.call_function("change_reservation", change) == "OK"
+
+
+def run_program(cluster, name, *arguments):
+    environment = {**os.environ, **cluster.get_environment()}
+    # The default is 1 s for each process that exits with a running thread.
+    environment["TSAN_OPTIONS"] = environment.get("TSAN_OPTIONS", "") + " atexit_sleep_ms=50"
+    result = subprocess.run(
+        [BINARY_DIRECTORY / name, *arguments], capture_output=True, text=True, timeout=300, env=environment
+    )
+    assert result.returncode == 0, result.stdout + result.stderr
+    return result.stdout
+
+
+def run_scenario(cluster, scenario):
+    cluster.create_volume("data", size="64M")
+    output = run_program(cluster, "library_scenarios", f"--gtest_filter=Library.{scenario}")
+    assert "[  PASSED  ] 1 test" in output
+    cluster.verify_volume("data")

@@ -101,3 +101,7 @@ def edit_config(path, **values):
     path.write_text(
         "\n".join([*(f"{key} = {json.dumps(value)}" for key, value in values.items()), *lines, ""])
     )
+
+
+def get_epochs(cluster, volume_name):
+    return [group["epoch"] for group in cluster.show_volume(volume_name)["groups"]]

@@ -5,6 +5,8 @@ import mmap
 import os
 import subprocess
 
+import nbd
+
 from frontend_support import connect_nbd
 from harness.machine import wait_until
 
@@ -113,3 +115,11 @@ def recover_with_all_targets(cluster):
     wait_until(
         lambda: cluster.run("cluster", "recover-metadata", check=False).returncode == 0, "the recovery"
     )
+
+
+def get_error_number(send_requests):
+    try:
+        send_requests()
+    except nbd.Error as error:
+        return error.errnum
+    return 0

@@ -4,6 +4,8 @@ import os
 import signal
 from pathlib import Path
 
+import nbd
+
 from harness.machine import wait_until
 from pipelined_nbd_support import DISCONNECT, FLUSH, MIB, NEW_BLOCK, OLD_BLOCK, READ, PipelinedNbdClient
 
@@ -70,3 +72,12 @@ def kill_during_planned_restart(cluster, daemon, process):
     blocking_client.send_request(DISCONNECT)
     assert blocking_client.socket.recv(1) == b""
     wait_until(lambda: daemon.run("daemon", "status", check=False).returncode == 0, "the control socket")
+
+
+def start_write(handle, data, offset_bytes=0):
+    return handle.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(data)), offset_bytes)
+
+
+def wait_for_reply(handle, cookie):
+    while not handle.aio_command_completed(cookie):
+        handle.poll(-1)

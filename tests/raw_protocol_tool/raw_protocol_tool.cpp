@@ -1,5 +1,5 @@
 // Sends one data request for the first block of a volume to each of its replicas, and prints the replies as
-// JSON. The cluster is the local one in TWINBLOCK_CLUSTER. See tests/cluster/test_raw_protocol.py.
+// JSON. The cluster is the local one in TWINBLOCK_CLUSTER. See tests/cluster/target/test_raw_protocol.py.
 #include <CLI/CLI.hpp>
 #include <nlohmann/json.hpp>
 

@@ -5,8 +5,9 @@ import pytest
 from harness.machine import REPOSITORY_DIRECTORY
 
 RELEASE_DIRECTORIES = {
-    "1.0.0": REPOSITORY_DIRECTORY / "build/previous-release/build/bin",
-    "7ba0b0d": REPOSITORY_DIRECTORY / "build/release-7ba0b0d/build/bin",
+    "1.0.0": REPOSITORY_DIRECTORY / "build/releases/1.0.0/build/bin",
+    "7ba0b0d": REPOSITORY_DIRECTORY / "build/releases/7ba0b0d/build/bin",
+    "1.1.0": REPOSITORY_DIRECTORY / "build/releases/1.1.0/build/bin",
 }
 
 # Runs a test with each `release_directory`.

@@ -1,8 +1,8 @@
 """Whole-block writes replace the blocks that a damaged map page has lost."""
 
 from maintenance_support import wait_for_problem
+from map_damage_support import LAST_BLOCK, damage_map_page, find_damage, start_with_stored_maps
 from pipelined_nbd_support import BLOCK_SIZE, NEW_BLOCK, TRIM, PipelinedNbdClient
-from test_map_repair import LAST_BLOCK, damage_map_page, find_damage, start_with_stored_maps
 
 
 def test_overlapping_writes_of_an_earlier_attachment_replace_lost_blocks(start_cluster):

@@ -1,12 +1,13 @@
 """The public C and C++ library against real processes. The scenarios are in tests/capi."""
 
-import os
 import re
 import subprocess
 
 import pytest
+
 from harness.machine import BINARY_DIRECTORY, REPOSITORY_DIRECTORY
-from test_upgrade import PREVIOUS_BINARY_DIRECTORY
+from library_support import run_program, run_scenario
+from upgrade_support import PREVIOUS_BINARY_DIRECTORY
 
 SANITIZED_SCENARIOS = [
     "AcceptsStructuresOfLaterReleases",
@@ -44,24 +45,6 @@ OTHER_SCENARIOS = [
     "ToleratesUnstableBuffer",
     "TransfersMaximumSize",
 ]
-
-
-def run_program(cluster, name, *arguments):
-    environment = {**os.environ, **cluster.get_environment()}
-    # The default is 1 s for each process that exits with a running thread.
-    environment["TSAN_OPTIONS"] = environment.get("TSAN_OPTIONS", "") + " atexit_sleep_ms=50"
-    result = subprocess.run(
-        [BINARY_DIRECTORY / name, *arguments], capture_output=True, text=True, timeout=300, env=environment
-    )
-    assert result.returncode == 0, result.stdout + result.stderr
-    return result.stdout
-
-
-def run_scenario(cluster, scenario):
-    cluster.create_volume("data", size="64M")
-    output = run_program(cluster, "library_scenarios", f"--gtest_filter=Library.{scenario}")
-    assert "[  PASSED  ] 1 test" in output
-    cluster.verify_volume("data")
 
 
 def list_declared_functions(include_directory):

@@ -15,7 +15,7 @@ from harness.releases import all_releases
 from nvme_queue_support import connect_queues, serve_nvme
 from pipelined_nbd_support import BLOCK_SIZE, MIB, NEW_BLOCK, OLD_BLOCK, PipelinedNbdClient, abandon_write
 from resend_support import read_and_overwrite, start_nbd_server, start_proxy, wait_for_record_removal
-from test_upgrade import install_binary
+from upgrade_support import install_binary
 
 
 @pytest.fixture

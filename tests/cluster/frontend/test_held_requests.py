@@ -5,12 +5,11 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
 
-from frontend_support import HOST_NQN, Daemon
+from frontend_support import HOST_NQN, Daemon, create_volumes_on_disjoint_targets
 from harness.known_issue import expect_defect, known_issue
 from harness.machine import wait_until
 from nvme_queue_support import connect_queues, get_nvme_endpoint
 from pipelined_nbd_support import BLOCK_SIZE, FLUSH, MIB, NEW_BLOCK, READ, PipelinedNbdClient
-from test_partial_resume import create_volumes_on_disjoint_targets
 
 # Below the 15 s of a request whose group fails only after the restart, with room for a busy machine.
 MAX_STALL_SECONDS = 13

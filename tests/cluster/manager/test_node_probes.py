@@ -7,7 +7,7 @@ import pytest
 
 from frontend_support import connect_nbd
 from harness.history import History
-from test_partitions import get_epochs
+from operations_support import get_epochs
 
 FIRST_EXCLUSION_SECONDS = 8
 

@@ -7,10 +7,7 @@ from frontend_support import connect_nbd
 from harness.known_issue import expect_defect, known_issue
 from harness.machine import wait_until
 from maintenance_support import wait_for_problem
-from metadata_support import restore_drive_image, save_drive_image
-from operations_support import get_problems
-from recovery_support import BLOCK_SIZE, MIB, check_volume, fill_volume, make_block, open_volume
-from test_map_repair import (
+from map_damage_support import (
     LAST_BLOCK,
     VOLUME_BYTES,
     damage_map_page,
@@ -18,6 +15,9 @@ from test_map_repair import (
     start_with_stored_maps,
     write_until_checkpoint,
 )
+from metadata_support import restore_drive_image, save_drive_image
+from operations_support import get_problems
+from recovery_support import BLOCK_SIZE, MIB, check_volume, fill_volume, make_block, open_volume
 
 
 def test_salvage_keeps_the_blocks_of_a_page_whose_fault_has_ended(start_cluster):

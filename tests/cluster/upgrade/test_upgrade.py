@@ -1,27 +1,13 @@
 """The rolling upgrade of docs/operations/operations.md, from each earlier release and under verified load."""
 
-import os
-import shutil
 
 import pytest
 
 from frontend_support import Daemon, make_fio_command, run_program
 from harness.history import History
 from harness.machine import BINARY_DIRECTORY, TWINBLOCK, wait_until
-from harness.releases import RELEASE_DIRECTORIES, all_releases
-
-PREVIOUS_BINARY_DIRECTORY = RELEASE_DIRECTORIES["1.0.0"]
-
-
-def install_binary(cluster, binary_path):
-    """Replaces the file as a package does, so running processes keep their code."""
-    cluster.binary_path = cluster.work_directory / "twinblock"
-    cluster.binary_path.unlink(missing_ok=True)
-    shutil.copy(binary_path, cluster.binary_path)
-
-
-def is_upgraded(pid):
-    return not os.readlink(f"/proc/{pid}/exe").endswith("(deleted)")
+from harness.releases import all_releases
+from upgrade_support import install_binary, is_upgraded
 
 
 def start_recorders(cluster, name):

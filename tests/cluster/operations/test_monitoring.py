@@ -47,7 +47,8 @@ def test_every_process_exports_the_metrics_that_the_rules_and_the_manual_name(st
         "rules"
     ]
     text = (
-        " ".join(rule["expr"] for rule in rules) + (REPOSITORY_DIRECTORY / "docs/operations/monitoring.md").read_text()
+        " ".join(rule["expr"] for rule in rules)
+        + (REPOSITORY_DIRECTORY / "docs/operations/monitoring.md").read_text()
     )
     exported_names = {name.removesuffix("_bucket") for name in [*node, *manager, *target]}
     assert {

@@ -5,23 +5,10 @@ import time
 import nbd
 import pytest
 
-from frontend_support import Daemon, connect_nbd
+from frontend_support import Daemon, connect_nbd, create_volumes_on_disjoint_targets
 from harness.machine import wait_until
 
 BLOCK = b"x" * 4096
-
-
-def create_volumes_on_disjoint_targets(cluster):
-    names_by_targets = {}
-    for index in range(100):
-        name = cluster.create_volume(f"volume-{index}", "1M")
-        groups = cluster.show_volume(name)["groups"]
-        target_ids = frozenset(replica["target"] for group in groups for replica in group["replicas"])
-        for other_ids, other_name in names_by_targets.items():
-            if target_ids.isdisjoint(other_ids):
-                return other_name, name, target_ids
-        names_by_targets[target_ids] = name
-    pytest.fail("no two volumes have disjoint targets")
 
 
 @pytest.mark.parametrize("restart_kind", ["planned", "crash"])

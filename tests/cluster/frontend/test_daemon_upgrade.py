@@ -14,8 +14,8 @@ from harness.machine import TWINBLOCK, wait_until
 from harness.releases import all_releases
 from nvme_queue_support import connect_queues, serve_nvme
 from operations_support import assert_refused
-from test_resent_writes import start_write, wait_for_reply
-from test_upgrade import install_binary, is_upgraded
+from resend_support import start_write, wait_for_reply
+from upgrade_support import install_binary, is_upgraded, upgrade_daemon
 
 pytestmark = all_releases
 
@@ -28,15 +28,6 @@ def previous_release(cluster, release_directory):
     for name in ("first", "second"):
         cluster.create_volume(name)
     install_binary(cluster, release_directory / "twinblock")
-
-
-def upgrade_daemon(daemon, restart_kind):
-    install_binary(daemon.cluster, TWINBLOCK)
-    if restart_kind == "planned":
-        daemon.run("daemon", "restart")
-    else:
-        daemon.process.kill()
-        daemon.start()
 
 
 @pytest.mark.parametrize("restart_kind", ["planned", "crash"])

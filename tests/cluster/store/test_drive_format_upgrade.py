@@ -6,7 +6,7 @@ from drive_support import read_bytes
 from harness.machine import TWINBLOCK, wait_until
 from harness.releases import all_releases
 from recovery_support import MIB, check_volume, fill_volume
-from test_upgrade import install_binary
+from upgrade_support import install_binary
 
 TARGET = "target-1"
 

@@ -4,25 +4,22 @@ import errno
 import functools
 import subprocess
 
-import nbd
-
 from drive_support import link_blank_drive, move_to_small_file_system
 from frontend_support import connect_nbd, run_program
 from harness.known_issue import expect_defect, known_issue
 from harness.machine import TWINBLOCK, wait_until
 from harness.media import erase_cluster
 from harness.releases import all_releases
-from recovery_support import MIB, check_pattern, erase_metadata, recover_with_all_targets, write_pattern
+from recovery_support import (
+    MIB,
+    check_pattern,
+    erase_metadata,
+    get_error_number,
+    recover_with_all_targets,
+    write_pattern,
+)
 
 GIB = 1 << 30
-
-
-def get_error_number(send_requests):
-    try:
-        send_requests()
-    except nbd.Error as error:
-        return error.errnum
-    return 0
 
 
 def test_discard_of_an_empty_thin_volume_fits(start_cluster):

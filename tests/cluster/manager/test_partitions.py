@@ -7,13 +7,10 @@ import pytest
 
 from harness.history import History
 from harness.machine import wait_until
+from operations_support import get_epochs
 
 MANAGERS = ["127.1.0.0/16"]
 BLOCK_SIZE = 4096
-
-
-def get_epochs(cluster, volume_name):
-    return [group["epoch"] for group in cluster.show_volume(volume_name)["groups"]]
 
 
 def connect(server):

@@ -6,10 +6,9 @@ import pytest
 
 from frontend_support import Daemon, connect_nbd
 from harness.releases import all_releases
+from nvme_host_support import NvmeHost
 from nvme_queue_support import HOST_NQN
-from test_daemon_commands import NvmeHost
-from test_daemon_upgrade import upgrade_daemon
-from test_upgrade import install_binary
+from upgrade_support import install_binary, upgrade_daemon
 
 BLOCK = b"x" * 4096
 

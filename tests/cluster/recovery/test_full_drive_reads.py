@@ -10,8 +10,7 @@ from frontend_support import connect_nbd
 from harness.known_issue import expect_defect, known_issue
 from harness.machine import wait_until
 from harness.media import erase_cluster
-from recovery_support import BLOCK_SIZE, MIB, check_pattern, open_volume, write_pattern
-from test_space_exhaustion import get_error_number
+from recovery_support import BLOCK_SIZE, MIB, check_pattern, get_error_number, open_volume, write_pattern
 
 WRITTEN_BYTES = 24 * MIB
 REFUSED_BYTES = 16 * MIB

@@ -6,7 +6,7 @@ from harness.machine import wait_until
 from maintenance_support import list_replicas, start_with_one_group, wait_for_target_state
 from metadata_support import attempt_read
 from recovery_support import BLOCK_SIZE, make_block
-from test_resent_writes import start_write
+from resend_support import start_write
 
 NODE_HOST = "127.5.0.1"
 ACKNOWLEDGED_BLOCK = make_block("acknowledged", 0)

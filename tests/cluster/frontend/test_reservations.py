@@ -14,7 +14,7 @@ from harness.machine import REPOSITORY_DIRECTORY, TWINBLOCK, wait_until
 from harness.releases import RELEASE_DIRECTORIES
 from library_support import ACQUIRE, PREEMPT, PREEMPT_AND_ABORT, REGISTER, RELEASE, REPLACE, WRITE_EXCLUSIVE
 from nvme_queue_support import get_nvme_endpoint
-from test_upgrade import install_binary
+from upgrade_support import install_binary
 
 sys.path.append(str(REPOSITORY_DIRECTORY / "tests/independent"))
 

@@ -102,7 +102,9 @@ def test_resend_through_a_relay_in_two_sessions_replaces_no_write(cluster):
 def test_write_of_an_exited_client_with_an_output_pipe_can_be_repeated(cluster, child_count):
     server = cluster.serve(cluster.create_volume("volume"), mode="shared")
     command = [sys.executable, "-B", "-c", FORKING_CLIENT, server.socket_path, str(child_count)]
-    result = subprocess.run(command, cwd=Path(__file__).parent, stdin=subprocess.DEVNULL, capture_output=True)
+    result = subprocess.run(
+        command, cwd=Path(__file__).parents[1], stdin=subprocess.DEVNULL, capture_output=True
+    )
     assert result.returncode == 0, result.stderr
     assert read_and_overwrite(server).write_bytes(OLD_BLOCK) == 0
 

@@ -36,7 +36,7 @@ OLD_BLOCK, NEW_BLOCK = make_block("data", 0), make_block("new", 0)
 
 
 def erase_log_record_header(path, block):
-    """The header precedes the block, and repeats the salt of the superblock (docs/internals/store-format.md)."""
+    """The header precedes the block, and repeats the salt of the superblock."""
     content = read_bytes(path, 0, find_offset(path, block))
     with open(path, "r+b") as drive:
         os.pwrite(drive.fileno(), bytes(SECTOR_SIZE), content.rindex(content[24:32]) - 8)

@@ -2,8 +2,7 @@
 
 import pytest
 
-from library_support import LIBRARY_PATH
-from test_library import run_program, run_scenario
+from library_support import LIBRARY_PATH, run_program, run_scenario
 
 
 @pytest.mark.parametrize(

@@ -13,6 +13,7 @@ import pytest
 from frontend_support import Daemon, connect_nbd
 from harness.machine import REPOSITORY_DIRECTORY, wait_until
 from nvme_queue_support import connect_queues, serve_nvme
+from resend_support import start_write, wait_for_reply
 
 sys.path.append(str(REPOSITORY_DIRECTORY / "tests/independent"))
 
@@ -20,15 +21,6 @@ from queues import NbdQueue  # noqa: E402
 
 OLD_BLOCK, NEW_BLOCK = b"o" * 4096, b"n" * 4096
 NBD_REPLY_MAGIC = struct.pack(">I", 0x67446698)
-
-
-def start_write(handle, data, offset_bytes=0):
-    return handle.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(data)), offset_bytes)
-
-
-def wait_for_reply(handle, cookie):
-    while not handle.aio_command_completed(cookie):
-        handle.poll(-1)
 
 
 def wait_for_unread_reply(handle):

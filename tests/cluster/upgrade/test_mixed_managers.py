@@ -4,8 +4,8 @@ import pytest
 
 from harness.machine import TWINBLOCK, wait_until
 from harness.releases import RELEASE_DIRECTORIES
-from test_upgrade import install_binary
 from operations_support import assert_refused
+from upgrade_support import install_binary
 
 PREVIOUS_BINARY = RELEASE_DIRECTORIES["1.0.0"] / "twinblock"
 

@@ -2,7 +2,7 @@
 
 import pytest
 
-from drive_support import flip_bit, get_checkpoint_offset, get_map_page_offset, read_block
+from drive_support import flip_bit, get_map_page_offset, read_block
 from frontend_support import connect_nbd, run_program
 from harness.machine import TWINBLOCK, wait_until
 from harness.releases import RELEASE_DIRECTORIES
@@ -13,8 +13,14 @@ from maintenance_support import (
     list_replicas,
     prepare_stop,
     start_targets,
-    start_with_one_group,
     wait_for_problem,
+)
+from map_damage_support import (
+    LAST_BLOCK,
+    damage_map_page,
+    find_damage,
+    start_with_stored_maps,
+    write_until_checkpoint,
 )
 from metadata_support import restore_drive_image, save_drive_image, start_processes
 from operations_support import assert_refused, edit_config, get_problems
@@ -27,27 +33,6 @@ from recovery_support import (
     open_volume,
     write_pattern,
 )
-
-LAST_BLOCK = VOLUME_BYTES // BLOCK_SIZE - 1
-
-
-def start_with_stored_maps(start_cluster, **options):
-    """A seal moves all metadata from the log to map pages, few of which the cache holds."""
-    cluster, target_ids = start_with_one_group(start_cluster, cache_size="16K", **options)
-    cluster.run("cluster", "stop")
-    cluster.start()
-    cluster.wait_until_healthy()
-    return cluster, target_ids
-
-
-def damage_map_page(cluster, target_id, leaf_index):
-    path = cluster.get_drive_path(target_id)
-    flip_bit(path, get_map_page_offset(path, leaf_index) + 24)
-
-
-def find_damage(cluster):
-    """Reads every page, without waiting for the group to serve again."""
-    cluster.spawn("verify", [cluster.binary_path, "volume", "verify", "data"])
 
 
 def check_that_only_the_page_is_lost(cluster):
@@ -118,16 +103,6 @@ def test_stopped_replica_restores_the_page_that_both_mirrors_have_lost(start_clu
 
 def test_stopped_replica_restores_the_page_that_merging_mirrors_have_lost(start_cluster):
     check_volume(lose_page_on_both_mirrors(start_cluster, is_merged=True), "data", VOLUME_BYTES)
-
-
-def write_until_checkpoint(handle, drive_path):
-    checkpoint_offset = get_checkpoint_offset(drive_path)
-
-    def write_and_check():
-        write_pattern(handle, "data", MIB, 3 * MIB)
-        return get_checkpoint_offset(drive_path) != checkpoint_offset
-
-    wait_until(write_and_check, "a checkpoint", interval_seconds=0)
 
 
 def test_stopped_replica_does_not_restore_a_page_that_has_changed(start_cluster):
