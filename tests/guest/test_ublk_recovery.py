@@ -1,6 +1,6 @@
 """The daemon exits while the ublk driver has requests that it has not yet passed to the daemon.
 
-Set TWINBLOCK_RESTART_COUNT for a longer run. See journal/front-end-restarts.md.
+Set TWINBLOCK_RESTART_COUNT for a longer run. See journal/decisions/front-end-restarts.md.
 """
 
 import os

@@ -10,7 +10,7 @@ namespace twinblock {
 namespace {
 
 // Chunks in flight while the node also has small IO, whose replies would queue behind them
-// (journal/library-patterns.md).
+// (journal/decisions/library-patterns.md).
 constexpr uint64_t kSharedReadWindowSize = 2;
 constexpr uint64_t kSharedWriteWindowSize = 4;
 constexpr size_t kMaxSmallIoBytes = 32 << 10;

@@ -1,4 +1,4 @@
-// What a node measures of one replica. See journal/slow-targets.md.
+// What a node measures of one replica. See journal/decisions/slow-targets.md.
 //
 // Each sample compares a replica with the first one that answered the same step, so a slow or paused node,
 // and a cluster that is slow everywhere, make no replica look slow.

@@ -1,4 +1,4 @@
-// Chooses groups for volumes and drives for replicas. See journal/placement.md.
+// Chooses groups for volumes and drives for replicas. See journal/decisions/placement.md.
 #pragma once
 
 #include "manager/groups/destination_filter.h"

@@ -1,5 +1,5 @@
 // Decides the availability of each drive, and when the manager should distrust its own view. Nothing here
-// affects safety (G6). See journal/failure-detection.md.
+// affects safety (G6). See journal/decisions/failure-detection.md.
 #pragma once
 
 #include "manager/state/cluster_state.h"

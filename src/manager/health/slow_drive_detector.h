@@ -1,5 +1,5 @@
 // Evicts the drives that are far slower than their peers, and ends their probation. Nothing here affects
-// safety (G6). See journal/slow-targets.md.
+// safety (G6). See journal/decisions/slow-targets.md.
 #pragma once
 
 #include "manager/health/failure_detector.h"

@@ -31,7 +31,7 @@ void reindex_drive(ClusterState& state, Drive& drive) {
       static_cast<double>(drive.provisioned_bytes) /
       (static_cast<double>(drive.stored->capacity_bytes()) * state.options.overcommit_ratio);
   // A shard's core saturates before its drives do, so nearly empty drives are balanced by shard. The weight
-  // fades as they fill, so no capacity is lost (journal/placement.md).
+  // fades as they fill, so no capacity is lost (journal/decisions/placement.md).
   const double load = fraction * std::pow(get_shard_weight(drive), std::max(1 - fraction, 0.0));
   // The random part breaks ties, so that equally loaded drives do not always pair up in the same way.
   drive.load_key = Drive::LoadKey(load, state.environment.get_random()());

@@ -6,7 +6,7 @@ namespace twinblock {
 
 // Sends the delayed TCP acknowledgements of a polling loop one at a time while it is idle, shortly before
 // the kernel would. The kernel's timers expire together on its tick, so with thousands of nearly idle
-// connections they stop a core for hundreds of microseconds (journal/deployment-latency.md).
+// connections they stop a core for hundreds of microseconds (journal/decisions/deployment-latency.md).
 class AcknowledgementQueue {
  public:
   // A socket with unacknowledged input. Unlink it after a send, which carries the acknowledgement.

@@ -14,7 +14,7 @@ struct OperationMix {
   uint32_t discard = 5;
   uint32_t compare_and_write = 10;  // Preceded by a read.
   // Off by default: with dozens of concurrent requests on one block, it can leave the checker undecided. Use
-  // it at low concurrency. See journal/history-checker.md.
+  // it at low concurrency. See journal/decisions/history-checker.md.
   uint32_t sector_discard = 0;
 
   uint64_t get_total_weight() const {

@@ -272,7 +272,8 @@ bool FrontEndMachine::must_serve_nvme(uint64_t instance_id) const {
 
 void FrontEndMachine::handle_daemon_start(int64_t start_ns) {
   if (restart_time_) {
-    // Known defect: G5 may count only the end of a longer drain. See journal/requests-held-by-a-restart.md.
+    // Known defect: G5 may count only the end of a longer drain. See
+    // journal/defects/front-end.md#a-request-during-a-planned-restart-took-two-timeouts.
     const Duration start_time = *std::exchange(restart_time_, std::nullopt);
     const Duration counted_time =
         daemon_.get_drain_end_time() - (OperationGate::kRequestTimeout - HeldRequests::kMinRemainingTime);

@@ -1,0 +1,90 @@
+# Journal
+
+Why Twinblock is as it is. Unlike the manual, an entry describes the code of its time.
+
+## Decisions
+
+One file for each design decision, with its options, figures and failed attempts.
+
+- [Block locks under contention](decisions/block-locks.md)
+- [Per-block versions in place of locks and dirty bits](decisions/block-versions.md)
+- [Connections, timeouts and pauses in the client](decisions/client-connections.md)
+- [The client as a witness, and data protocol 2](decisions/client-witness.md)
+- [Clones of a whole target, and what a metadata loss forgot](decisions/cloned-targets.md)
+- [The cost of a change in the control plane](decisions/control-plane-cost.md)
+- [Latency at the deployment's shape](decisions/deployment-latency.md)
+- [Drives that returned after a forced recovery and a salvage replaced newer writes](decisions/diverged-groups.md)
+- [Cancelling IO on a hung drive](decisions/drive-cancellation.md)
+- [Replacing a drive in a running target](decisions/drive-reload.md)
+- [Leader election and commits on etcd](decisions/etcd-election.md)
+- [Exhaustive model](decisions/exhaustive-model.md)
+- [Failure detection](decisions/failure-detection.md)
+- [Restarting the node daemon under a kernel that retries](decisions/front-end-restarts.md)
+- [Speed of the socket front ends](decisions/front-end-speed.md)
+- [Testing the front ends](decisions/front-end-tests.md)
+- [Fences on a full drive](decisions/full-drive-fences.md)
+- [Merges into a full drive, and other recoveries that never ended](decisions/full-drive-merges.md)
+- [History checker](decisions/history-checker.md)
+- [Restores that look like a power loss](decisions/indistinguishable-restores.md)
+- [IO submission](decisions/io-submission.md)
+- [Large reads](decisions/large-reads.md)
+- [Manager state and leader failover](decisions/leader-failover.md)
+- [Extending the library's API](decisions/library-api.md)
+- [Fork and exit in the library](decisions/library-lifetime.md)
+- [The library on patterns other than the main job](decisions/library-patterns.md)
+- [Limits that a cluster reaches with time](decisions/long-running-clusters.md)
+- [Blocks that no replica can prove current](decisions/lost-blocks.md)
+- [Keeping old metadata from leading](decisions/metadata-quorum.md)
+- [Nodes that recover without an administrator](decisions/node-recovery.md)
+- [Local processes, remote restarts and the HTTP API](decisions/operations-interfaces.md)
+- [One status for every interface](decisions/operator-status.md)
+- [Overload](decisions/overload.md)
+- [Placement](decisions/placement.md)
+- [Recorded deletions and the owner of the metadata](decisions/recorded-deletions.md)
+- [Comparing and throttling in the copy](decisions/recovery-copy.md)
+- [Resends and new writes that cannot be told apart](decisions/resend-evidence.md)
+- [Resent commands and late attach requests](decisions/resent-commands.md)
+- [Failed and resent writes in the front ends](decisions/resent-writes.md)
+- [What a restarted replica may claim](decisions/restart-witnesses.md)
+- [Refusing a revoked manager from the start](decisions/revocations.md)
+- [Safe defaults, and checks that can fail](decisions/safe-defaults.md)
+- [Running the full deployment](decisions/scale-test.md)
+- [Shared writes: token round, seal or one round trip](decisions/shared-writes.md)
+- [Logs, DNS and peers that do not read](decisions/side-channels.md)
+- [The front ends in the simulator](decisions/simulated-front-ends.md)
+- [A simulator oracle without exemptions](decisions/simulator-oracle.md)
+- [Cluster simulator](decisions/simulator.md)
+- [Slow targets and partial partitions](decisions/slow-targets.md)
+- [Space with overcommit](decisions/space.md)
+- [Store layout](decisions/store-layout.md)
+- [Store write path and background work](decisions/store-write-path.md)
+- [Admission, gates and flow control in the target](decisions/target-admission.md)
+- [The duration of `scripts/test`](decisions/test-duration.md)
+- [Damaged last commits and unreadable blocks](decisions/torn-blocks.md)
+- [Lost commits, old metadata and other undetectable faults](decisions/undetectable-faults.md)
+- [Waiting and batching](decisions/waiting-and-batching.md)
+- [Where a write spends its time](decisions/write-path-profile.md)
+
+## Defects
+
+One file for each component, and one section for each defect: symptom, cause, fix and test.
+
+- [Defects: the client and the library](defects/client.md)
+- [Defects: front ends and the node daemon](defects/front-end.md)
+- [Defects: placement and failure detection](defects/manager.md)
+- [Defects: metadata and elections](defects/metadata.md)
+- [Defects: commands, the API and configuration](defects/operations.md)
+- [Defects: rejoin, repair and salvage](defects/recovery.md)
+- [Defects: the block store](defects/store.md)
+- [Defects: the target and its drives](defects/target.md)
+- [Defects: the test tools](defects/tests.md)
+
+## Checks
+
+Reviews, simulator searches and measurements, with what they found.
+
+- [Review of the checks' exemptions](checks/exemption-review.md)
+- [The search for a clean million seeds](checks/failing-seeds.md)
+- [Independent check](checks/independent-check.md)
+- [How release 1.0.0 was measured](checks/release-measurements.md)
+- [Review of the first release](checks/release-review.md)
