@@ -15,8 +15,8 @@ namespace twinblock {
 // Per attachment. The manager remembers this many, so that it executes a resent command only once.
 constexpr int kMaxPendingReservationCommandCount = 4;
 
-constexpr uint32_t kControlProtocolVersion = 1;  // The lowest that is supported.
-constexpr uint32_t kMaxControlProtocolVersion = 2;
+constexpr uint32_t kMinControlProtocolVersion = 2;
+constexpr uint32_t kMaxControlProtocolVersion = 3;
 constexpr uint32_t kMaxControlMessageBytes = 64 << 20;
 
 // Returns "<role>:<name>", such as "client:node-1".

@@ -10,11 +10,12 @@ namespace twinblock {
 // it.
 enum class FeatureLevel : uint8_t {
   kUnknown = 0,  // No leader has announced it to this process yet.
-  kLevel1 = 1,   // A manager or a target may run release 1.0.0.
-  kLevel2 = 2,
+  kLevel1 = 1,   // Only in stored metadata. A leader raises it when it loads that.
+  kLevel2 = 2,   // A manager or a target may run release 1.1.0.
+  kLevel3 = 3,
 };
 
-constexpr FeatureLevel kHighestFeatureLevel = FeatureLevel::kLevel2;
+constexpr FeatureLevel kHighestFeatureLevel = FeatureLevel::kLevel3;
 
 // `field` is from a message or a stored record. Release 1.0.0 leaves it 0.
 constexpr FeatureLevel decode_feature_level(uint32_t field) {

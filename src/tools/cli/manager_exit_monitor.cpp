@@ -14,7 +14,7 @@ ManagerExitMonitor::ManagerExitMonitor(Environment& environment, std::unique_ptr
 
 Task<> ManagerExitMonitor::send_pings() {
   pb::ControlMessage message;
-  message.mutable_hello()->set_protocol_version(kControlProtocolVersion);
+  message.mutable_hello()->set_protocol_version(kMinControlProtocolVersion);
   while (!has_exited_) {
     channel_.send(message);
     message.mutable_ping();
