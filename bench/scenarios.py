@@ -1,30 +1,29 @@
 """The measurements of docs/reference/performance.md. Each returns its figures by name."""
 
-import contextlib
-import dataclasses
 import json
 import math
 import os
 import shlex
-import signal
 import statistics
 import subprocess
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from pathlib import Path
 
 from frontends import compare_frontends
 from local_cluster import (
     Json,
     LocalCluster,
-    Variant,
-    freeze_process,
+    Settings,
     limit_cores,
     read_cpu_seconds,
+    select_figures,
+    start_allocated_cluster,
     start_cluster,
     start_process,
     wait_for_path,
 )
+from main_job import P99_LIMIT_US, find_best_iops, measure_deployment, measure_failover, measure_peak
 
 # Long enough for the log to wrap and space reclaim to start.
 STEADY = "--warmup 4"
@@ -32,27 +31,9 @@ DEPTH_1 = "--clients 1 --queue-depth 1 --volume-size 4M --warmup 1.5"
 SMALL_CLUSTER = "--targets 4 --drive-size 2G"
 NBD_ROUND_COUNT = 6
 DEPLOYMENT_CLUSTER = "--targets 4 --drives 10 --drive-size 512M"
-DEPLOYMENT_LOAD = "--clients 14 --nodes 1200 --volumes 1200 --volume-size 1M --shared-percent 2"
-DEPLOYMENT_RATE = 200_000  # Each write has two replicas, so each of the 4 targets gets 100,000 per second.
-DEPLOYMENT_WARMUP_WRITE_COUNT = 1_800_000  # Fills the drives with garbage, so that reclaim is at work.
-NODE_RATE = 6_700
 PEAK_CLUSTER = "--targets 10 --drive-size 256M"
 PEAK_CLIENT_COUNT = 8
 PEAK_LOAD = f"--warmup 1.5 --clients {PEAK_CLIENT_COUNT} --volume-size 4M"
-P99_LIMIT_US = 300
-
-
-@dataclasses.dataclass
-class Settings:
-    variant: Variant
-    seconds: float
-    memory_directory: str
-    disk_directory: str
-    reference_directory: Path
-
-
-def select_figures(report: Json, prefix: str, names: str) -> Json:
-    return {f"{prefix}.{name}": report[name] for name in names.split()}
 
 
 def run_reference(settings: Settings, program: str, arguments: str) -> Json:
@@ -65,13 +46,6 @@ def run_mirror_floor(settings: Settings, directory: str, shape: str, mode: str =
     return run_reference(
         settings, "mirror_floor", f"{shlex.quote(directory)} {shape} {settings.seconds} {mode}"
     )
-
-
-@contextlib.contextmanager
-def start_allocated_cluster(settings: Settings, cluster_flags: str) -> Iterator[LocalCluster]:
-    with start_cluster(settings.variant, settings.memory_directory, cluster_flags) as cluster:
-        cluster.allocate_drives()
-        yield cluster
 
 
 def run_loads(settings: Settings, cluster_flags: str, names: str, **loads: str) -> Json:
@@ -123,21 +97,8 @@ def sweep_rates(cluster: LocalCluster, load: str) -> list[Json]:
     return curve
 
 
-def find_best_iops(reports: list[Json]) -> int:
-    return max((int(report["iops"]) for report in reports if report["p99_us"] <= P99_LIMIT_US), default=0)
-
-
-def sweep_depths(cluster: LocalCluster, label: str, load: str, depths: tuple[int, ...]) -> Json:
-    """A closed loop, for the comparison with peers whose load generators have no open one."""
-    reports = [cluster.run_bench(f"{load} --distribution uniform --queue-depth {depth}") for depth in depths]
-    figures = {f"{label}.best_iops": find_best_iops(reports)}
-    for depth, report in zip(depths, reports):
-        figures |= select_figures(report, f"{label}.depth_{depth}", "iops p99_us")
-    return figures
-
-
-def measure_peak(settings: Settings) -> Json:
-    """B3: p99 against offered load on 18 cores, with skewed and with uniform traffic."""
+def measure_latency_curve(settings: Settings) -> Json:
+    """p99 against offered load on 18 cores, with skewed and with uniform traffic."""
     figures: Json = {}
     load = f"--seconds {settings.seconds} {PEAK_LOAD}"
     with limit_cores(18), start_allocated_cluster(settings, PEAK_CLUSTER) as cluster:
@@ -145,56 +106,13 @@ def measure_peak(settings: Settings) -> Json:
             curve = sweep_rates(cluster, f"{load} --distribution {distribution}")
             figures[f"{distribution}.best_iops"] = find_best_iops(curve)
             figures[f"{distribution}.curve"] = curve
-        figures |= sweep_depths(cluster, "closed", load, (2, 3, 4, 5))
     return figures
 
 
-def measure_unstriped_peak(settings: Settings) -> Json:
-    """B3 with the layout of a RAID-1: each client writes two volumes of one mirror group each."""
-    with limit_cores(18), start_allocated_cluster(
-        settings, f"{PEAK_CLUSTER} --groups-per-volume 1"
-    ) as cluster:
-        load = f"--seconds {settings.seconds} {PEAK_LOAD} --volumes {2 * PEAK_CLIENT_COUNT}"
-        curve = sweep_rates(cluster, f"{load} --distribution uniform")
-        return {"open.best_iops": find_best_iops(curve)} | sweep_depths(
-            cluster, "closed", load, (4, 6, 8, 10)
-        )
-
-
-def measure_deployment(settings: Settings) -> Json:
-    """B4: 1,200 nodes in an open loop, at the deployment's load per target and at half of that."""
-    figures = {}
-    rates = {"nominal": DEPLOYMENT_RATE, "half": DEPLOYMENT_RATE // 2}
-    for label, rate in rates.items():
-        floor = run_reference(
-            settings, "open_loop_floor", f"14 1200 4 4 {rate} {math.ceil(settings.seconds)}"
-        )
-        figures.update(select_figures(floor, f"{label}.floor", "p50_us p99_us"))
-    with start_allocated_cluster(settings, DEPLOYMENT_CLUSTER) as cluster:
-        for label, rate in rates.items():
-            warmup_seconds = DEPLOYMENT_WARMUP_WRITE_COUNT / rate
-            report = cluster.run_bench(
-                f"--seconds {settings.seconds} --warmup {warmup_seconds} {DEPLOYMENT_LOAD} --rate {rate}"
-            )
-            figures.update(select_figures(report, label, "iops p50_us p99_us p999_us"))
-            figures[f"{label}.worst_volume_p99_us"] = report["worst_volume"]["p99_us"]
-            figures[f"{label}.target_cores"] = max(report["process_cpu_cores"].values())
-    return figures
-
-
-def measure_dedicated_node(settings: Settings) -> Json:
-    """B4 as one node sees it that has a core of its own, while the others share 14."""
-    reports = []
-
-    def run_node() -> None:
-        load = f"--clients 1 --volumes 25 --volume-size 1M --rate {NODE_RATE}"
-        reports.append(cluster.run_bench(f"--seconds {settings.seconds} --warmup 0.5 {load}"))
-
-    rate = DEPLOYMENT_RATE - NODE_RATE
-    with start_allocated_cluster(settings, DEPLOYMENT_CLUSTER) as cluster:
-        duration = f"--seconds {settings.seconds + 1.5} --warmup {DEPLOYMENT_WARMUP_WRITE_COUNT / rate}"
-        cluster.run_bench(f"{duration} {DEPLOYMENT_LOAD} --rate {rate}", run_node)
-    return select_figures(reports[0], "node", "iops p50_us p99_us")
+def measure_deployment_floor(settings: Settings) -> Json:
+    """B4's threads, connections and arrivals, without any storage logic."""
+    floor = run_reference(settings, "open_loop_floor", f"16 1200 2 5 100000 {math.ceil(settings.seconds)}")
+    return select_figures(floor, "floor", "p50_us p99_us")
 
 
 def measure_disk(settings: Settings) -> Json:
@@ -235,37 +153,12 @@ def measure_hot_block(settings: Settings) -> Json:
     return run_loads(settings, SMALL_CLUSTER, names, block=load, sector=f"{load} --block-size 512")
 
 
-def kill_target(cluster: LocalCluster, delay_seconds: float) -> None:
-    pid = cluster.get_target_pids()[0]
-    time.sleep(delay_seconds)
-    os.kill(pid, signal.SIGKILL)
-
-
 def measure_rebuild(settings: Settings) -> Json:
     """B8: one of 8 targets is killed while 64 nodes write one volume."""
     command = [str(Path(__file__).parent / "rebuild/run"), "--binary", settings.variant.binary]
     environment = {**os.environ, **settings.variant.environment}
     figures: Json = json.loads(subprocess.check_output(command, env=environment))
     return figures
-
-
-def measure_failover(settings: Settings) -> Json:
-    """B9: a target is killed, and one is frozen, at B4's load."""
-
-    def freeze_target() -> None:
-        with freeze_process(cluster.get_target_pids()[0]):
-            time.sleep(4)
-
-    load = f"--warmup 3 --interval 0.1 {DEPLOYMENT_LOAD} --rate {DEPLOYMENT_RATE}"
-    with start_allocated_cluster(settings, DEPLOYMENT_CLUSTER) as cluster:
-        killed = cluster.run_bench(f"{load} --seconds 10", lambda: kill_target(cluster, 2))
-    with start_allocated_cluster(settings, DEPLOYMENT_CLUSTER) as cluster:
-        frozen = cluster.run_bench(f"{load} --seconds 5", freeze_target)
-    return {
-        "killed.stall_ms": killed["longest_stall_ms"],
-        "frozen.stall_ms": frozen["longest_stall_ms"],
-        "timeline": killed["intervals"],
-    }
 
 
 def run_fio(socket_path: Path, flags: str) -> Json:
@@ -383,8 +276,8 @@ SCENARIOS: dict[str, Callable[[Settings], Json]] = {
     "B10": measure_nbd,
     "B11": measure_sequential,
     "B12": measure_idle,
-    "unstriped": measure_unstriped_peak,
-    "dedicated": measure_dedicated_node,
+    "curve": measure_latency_curve,
+    "B4-floor": measure_deployment_floor,
     "encryption": measure_encryption,
     "frontends": measure_frontends,
     "patterns": measure_patterns,

@@ -117,6 +117,7 @@ Result<TargetConfig> load_target_config(const std::string& path) {
   read_target_addresses(reader, config);
   reader.read_boolean("buffered_io", config.is_buffered);
   reader.read_boolean("format_blank_drives", config.format_blank_drives);
+  reader.read_boolean("model_nvme_timing", config.model_nvme_timing);
   reader.read_size("log_size", config.log_size_bytes);
   reader.read_size("cache_size", config.cache_size_bytes);
   reader.read_integer("scrub_period_seconds", config.scrub_period_seconds, 1, kMaxScrubPeriodSeconds);

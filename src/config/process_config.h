@@ -48,6 +48,9 @@ struct TargetConfig {
   uint32_t shard_count = 0;  // At most the number of drives.
   bool is_buffered = false;
   bool format_blank_drives = false;
+  // Lets a benchmark on tmpfs show the queueing of a real drive. It is off because it only adds delay; turn
+  // it on to measure without NVMe drives (journal/decisions/full-size-benchmarks.md).
+  bool model_nvme_timing = false;
   uint64_t log_size_bytes = 0;
   uint64_t cache_size_bytes = 0;
   uint32_t scrub_period_seconds = 7 * 24 * 3600;

@@ -29,7 +29,7 @@ CheckedVolume::CheckedVolume(WorkerContext& context, uint32_t volume_index,
 Task<Status> CheckedVolume::prefill(uint64_t first_block, uint64_t block_count) {
   context_.write_buffer.resize(block_count * block_size_bytes_);
   context_.pattern.fill(context_.write_buffer, get_position(first_block), 0, 0);
-  co_return co_await attachment_->write(first_block * block_size_bytes_, context_.write_buffer);
+  co_return co_await attachment_->write(get_offset_bytes(first_block), context_.write_buffer);
 }
 
 Task<Status> CheckedVolume::write(uint64_t block) {
@@ -37,7 +37,7 @@ Task<Status> CheckedVolume::write(uint64_t block) {
   context_.next_sequence += context_.shared.workers.size();
   context_.pattern.fill(context_.write_buffer, get_position(block), histories_[block].start_write(),
                         context_.next_sequence);
-  Status status = co_await attachment_->write(block * block_size_bytes_, context_.write_buffer);
+  Status status = co_await attachment_->write(get_offset_bytes(block), context_.write_buffer);
   histories_[block].finish_write(status.is_ok());
   co_return status;
 }
@@ -48,7 +48,7 @@ Task<Status> CheckedVolume::read(uint64_t first_block, uint64_t block_count) {
     oldest_periods.push_back(history.get_acknowledged_period());
   }
   Buffer data(block_count * block_size_bytes_);
-  TWINBLOCK_CO_RETURN_IF_ERROR(co_await attachment_->read(first_block * block_size_bytes_, data));
+  TWINBLOCK_CO_RETURN_IF_ERROR(co_await attachment_->read(get_offset_bytes(first_block), data));
   context_.state.verified_bytes += data.size();
   Status status;
   for (uint64_t index = 0; index < block_count; ++index) {
@@ -58,7 +58,7 @@ Task<Status> CheckedVolume::read(uint64_t first_block, uint64_t block_count) {
       continue;
     ++context_.state.wrong_block_count;
     status = make_error(ErrorCode::kDataLoss, "volume {} returned stale or foreign data at offset {}",
-                        context_.plan.volumes[volume_index_].name, block * block_size_bytes_);
+                        context_.plan.volumes[volume_index_].name, get_offset_bytes(block));
   }
   co_return status;
 }

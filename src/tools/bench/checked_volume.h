@@ -19,7 +19,8 @@ struct WorkerContext {
   void record_error(const Status& status);
 };
 
-// An attachment whose writes are recorded and whose reads are checked. A block has Options::block_size_bytes.
+// An attachment whose writes are recorded and whose reads are checked. A block is an index into the
+// WorkingSet, and a range lies within one chunk.
 class CheckedVolume {
  public:
   CheckedVolume(WorkerContext& context, uint32_t volume_index, std::unique_ptr<Attachment> attachment);
@@ -36,6 +37,9 @@ class CheckedVolume {
 
  private:
   bool is_block_valid(uint64_t block, ByteSpan data, uint32_t oldest_period) const;
+  uint64_t get_offset_bytes(uint64_t block) const {
+    return context_.plan.working_set.get_offset_bytes(block);
+  }
   uint64_t get_position(uint64_t block) const { return (first_global_block_ + block) * block_size_bytes_; }
 
   WorkerContext& context_;

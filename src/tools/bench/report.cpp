@@ -94,6 +94,7 @@ Report create_report(const WorkloadPlan& plan, const SharedState& shared, const 
   report["nodes"] = plan.options.node_count;
   report["volumes"] = plan.options.volume_count;
   report["volume_size_bytes"] = plan.options.volume_size_bytes;
+  report["data_size_bytes"] = shared.blocks.size() * plan.options.block_size_bytes;
   report["block_size_bytes"] = plan.options.block_size_bytes;
   report["min_node_operations"] = std::ranges::min(shared.node_operation_counts);
   report["max_node_operations"] = std::ranges::max(shared.node_operation_counts);

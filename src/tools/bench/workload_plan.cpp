@@ -28,10 +28,17 @@ void fill_defaults(Options& options) {
     }
   }
   if (options.volume_size_bytes == 0) {
-    const uint64_t size_bytes = std::max(kDefaultTotalBytes / options.volume_count, kMinDefaultVolumeBytes);
+    const uint64_t size_bytes =
+        std::max(kDefaultTotalBytes / options.volume_count,
+                 options.data_size_bytes / options.volume_count + kMinDefaultVolumeBytes);
     options.volume_size_bytes = std::max(size_bytes / kMinDefaultVolumeBytes * kMinDefaultVolumeBytes,
                                          std::bit_ceil(options.block_size_bytes));
   }
+}
+
+uint64_t get_volume_data_bytes(const Options& options) {
+  return options.data_size_bytes == 0 ? options.volume_size_bytes
+                                      : options.data_size_bytes / options.volume_count;
 }
 
 Status validate_sizes(const Options& options) {
@@ -42,10 +49,19 @@ Status validate_sizes(const Options& options) {
         "--block-size is {}; it must be a positive multiple of {}, at most {} and at most --volume-size",
         options.block_size_bytes, kSectorSize, kMaxIoSizeBytes);
   }
-  if (options.volume_size_bytes / options.block_size_bytes > kMaxTrackedBlockCount / options.volume_count) {
+  const uint64_t volume_data_bytes = get_volume_data_bytes(options);
+  if (volume_data_bytes < options.block_size_bytes || volume_data_bytes > options.volume_size_bytes) {
     return make_error(ErrorCode::kInvalidArgument,
-                      "--volumes times --volume-size exceeds {} blocks of --block-size",
-                      kMaxTrackedBlockCount);
+                      "--data-size gives each of {} volumes {} bytes; that must be from --block-size ({}) to "
+                      "--volume-size ({})",
+                      options.volume_count, volume_data_bytes, options.block_size_bytes,
+                      options.volume_size_bytes);
+  }
+  if (volume_data_bytes / options.block_size_bytes > kMaxTrackedBlockCount / options.volume_count) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "--data-size, by default --volumes times --volume-size, exceeds {} blocks of --block-size",
+        kMaxTrackedBlockCount);
   }
   if (options.seconds / options.interval_seconds * options.client_count > kMaxIntervalCount) {
     return make_error(ErrorCode::kInvalidArgument, "--seconds times --clients exceeds {} times --interval",
@@ -64,7 +80,10 @@ Result<WorkloadPlan> create_workload_plan(Options options, uint64_t seed) {
   fill_defaults(options);
   TWINBLOCK_RETURN_IF_ERROR(validate_sizes(options));
   WorkloadPlan plan{
-      .options = options, .name_prefix = fmt::format("bench-{:08x}", seed >> 32), .data_seed = seed};
+      .options = options,
+      .working_set = {get_volume_data_bytes(options), options.volume_size_bytes, options.block_size_bytes},
+      .name_prefix = fmt::format("bench-{:08x}", seed >> 32),
+      .data_seed = seed};
 
   uint64_t shared_count = 0;
   uint64_t next_exclusive_node = 0;

@@ -6,6 +6,7 @@
 
 #include "base/ids.h"
 #include "base/status.h"
+#include "tools/bench/working_set.h"
 
 namespace twinblock::bench {
 
@@ -22,6 +23,7 @@ struct Options {
   uint32_t node_count = 0;
   uint32_t volume_count = 0;
   uint64_t volume_size_bytes = 0;
+  uint64_t data_size_bytes = 0;  // Of all volumes together. Zero selects all their blocks.
   uint32_t copy_count = 2;
   double shared_percent = 0;   // Of the volumes.
   uint32_t sharer_count = 64;  // Nodes per shared volume.
@@ -42,12 +44,13 @@ struct PlannedVolume {
 };
 
 struct WorkloadPlan {
-  Options options;  // With the defaults filled in.
+  Options options;         // With the defaults filled in.
+  WorkingSet working_set;  // Of each volume.
   std::string name_prefix;
   uint64_t data_seed = 0;
   std::vector<PlannedVolume> volumes;
 
-  uint64_t get_volume_block_count() const { return options.volume_size_bytes / options.block_size_bytes; }
+  uint64_t get_volume_block_count() const { return working_set.get_block_count(); }
   std::string get_node_name(uint32_t node_index) const;
 };
 

@@ -84,6 +84,8 @@ void add_volume_options(CLI::App& command, bench::Options& options) {
              "Volumes (default: 4 per node, or 1 above 16 nodes)");
   add_size_option(command, "--volume-size", options.volume_size_bytes,
                   "Size of each volume (default: 1 GiB in total)");
+  add_size_option(command, "--data-size", options.data_size_bytes,
+                  "Total data, spread sparsely over the volumes (default: all their blocks)");
   add_number(command, "--copies", options.copy_count, 2, 3, "Copies of each volume");
   const auto set_mode = [&options](const std::string& mode) {
     if (mode == "shared") options.shared_percent = 100;

@@ -25,6 +25,7 @@ struct LocalClusterOptions {
   std::optional<bool>
       is_encrypted;  // By default, true for a new cluster, and as its client.toml says otherwise.
   bool is_buffered = false;
+  bool model_nvme_timing = false;
   uint64_t log_size_bytes = 0;
   uint64_t cache_size_bytes = 0;
   uint32_t scrub_period_seconds = 0;
