@@ -33,6 +33,16 @@ def test_verifies_its_data_and_deletes_its_volumes(cluster, options):
     assert list_volumes(cluster) == []
 
 
+@pytest.mark.parametrize("block_size", ["4K", "12K"])
+def test_data_size_bounds_the_data_of_large_volumes(start_cluster, block_size):
+    cluster = start_cluster(overcommit=100_000)
+    options = {**SMALL_RUN, "volumes": 2, "volume_size": "2TB", "data_size": "36M", "read_percent": 30}
+    report = cluster.run_json("bench", **options, block_size=block_size, distribution="uniform")
+    assert report["errors"] == report["wrong_blocks"] == 0 and report["copies_identical"]
+    assert report["compared_bytes"] == report["data_size_bytes"] == 36 << 20
+    assert report["verified_bytes"] > report["data_size_bytes"]
+
+
 def test_open_loop_keeps_its_rate_and_counts_a_stall_from_the_intended_time(cluster):
     ready_path = cluster.work_directory / "ready"
     flags = [

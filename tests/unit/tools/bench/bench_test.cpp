@@ -83,5 +83,25 @@ TEST(WorkloadPlanTest, RefusesContradictoryOptions) {
   EXPECT_TRUE(create_workload_plan({.volume_count = 1, .shared_percent = 100}, 1).is_ok());
 }
 
+TEST(WorkingSetTest, SpreadsRunsOverTheWholeVolume) {
+  const WorkingSet working_set(20 << 20, uint64_t{3} << 40, kBlockSize);
+  EXPECT_EQ(working_set.get_block_count(), 5120);
+  EXPECT_EQ(working_set.get_offset_bytes(2047), uint64_t{2047} * kBlockSize);
+  EXPECT_EQ(working_set.get_offset_bytes(2048), uint64_t{1} << 40);
+  EXPECT_EQ(working_set.get_offset_bytes(4097), (uint64_t{2} << 40) + kBlockSize);
+  EXPECT_EQ(WorkingSet(20 << 20, 20 << 20, kBlockSize).get_offset_bytes(5119), uint64_t{5119} * kBlockSize);
+}
+
+TEST(WorkingSetTest, DataSizeMustFitTheVolumes) {
+  const auto get_plan_code = [](uint64_t data_size_bytes) {
+    return create_workload_plan(
+               {.volume_count = 4, .volume_size_bytes = 1 << 20, .data_size_bytes = data_size_bytes}, 1)
+        .get_code();
+  };
+  EXPECT_EQ(get_plan_code(4 << 20), ErrorCode::kOk);
+  EXPECT_EQ(get_plan_code(5 << 20), ErrorCode::kInvalidArgument);
+  EXPECT_EQ(get_plan_code(kBlockSize), ErrorCode::kInvalidArgument);
+}
+
 }  // namespace
 }  // namespace twinblock::bench
