@@ -21,7 +21,7 @@ extern "C" {
 #define TWINBLOCK_API __attribute__((visibility("default")))
 
 /* Rises with each release that extends this header. Release 1.0.0 does not define it. */
-#define TWINBLOCK_API_LEVEL 2
+#define TWINBLOCK_API_LEVEL 3
 
 #define TWINBLOCK_SECTOR_SIZE 512
 #define TWINBLOCK_BLOCK_SIZE 4096
@@ -340,6 +340,9 @@ typedef struct twinblock_volume_definition {
   uint32_t flags;      /* None is defined. */
   const char* const* allowed_nodes;
   size_t allowed_node_count; /* 0 allows all nodes. */
+  /* Since API level 3. The logical block size of the volume's kernel devices: 512, or 4096, which 0 selects.
+   * This library accepts multiples of 512 bytes with either. */
+  uint64_t sector_size_bytes;
 } twinblock_volume_definition;
 
 /* These three need a node with the credential of an administrator. */

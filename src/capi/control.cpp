@@ -2,8 +2,14 @@
 #include "capi/handles.h"
 #include "capi/sized_struct.h"
 #include "protocol/names.h"
+#include "protocol/sector_size.h"
 
 namespace twinblock {
+
+template <>
+constexpr size_t kMinStructSizeBytes<twinblock_volume_definition> =
+    offsetof(twinblock_volume_definition, sector_size_bytes);
+
 namespace {
 
 constexpr Duration kDefaultControlTimeout = 30s;
@@ -62,6 +68,10 @@ Status convert_volume_definition(const twinblock_volume_definition* source, pb::
     return {ErrorCode::kInvalidArgument, "allowed_nodes must not be NULL if allowed_node_count is not 0"};
   for (const char* name : std::span(definition->allowed_nodes, definition->allowed_node_count))
     TWINBLOCK_RETURN_IF_ERROR(copy_name("node", name, *command.add_allowed_nodes()));
+  const uint64_t sector_size_bytes =
+      definition->sector_size_bytes == 0 ? kDefaultSectorSizeBytes : definition->sector_size_bytes;
+  TWINBLOCK_RETURN_IF_ERROR(validate_sector_size(sector_size_bytes));
+  command.set_sector_size_bytes(sector_size_bytes);
   command.set_size_bytes(definition->size_bytes);
   command.set_copy_count(definition->copy_count);
   return copy_name("volume", definition->volume_name, *command.mutable_name());

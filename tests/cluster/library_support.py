@@ -24,10 +24,10 @@ Callback = ctypes.CFUNCTYPE(None, ctypes.c_int, ctypes.c_void_p)
 class LibraryNode:
     """A context manager that closes the node."""
 
-    def __init__(self, cluster, name, source_host=None):
+    def __init__(self, cluster, name, source_host=None, cluster_path=None):
         self.library, self.handle = ctypes.CDLL(str(LIBRARY_PATH)), ctypes.c_void_p()
         self.retained_objects = []  # The buffers and callbacks of submitted requests.
-        options = (ctypes.c_char_p * 3)(bytes(cluster.directory), name.encode(), None)
+        options = (ctypes.c_char_p * 3)(bytes(cluster_path or cluster.directory), name.encode(), None)
         with unittest.mock.patch.dict(os.environ, cluster.get_environment(source_host)):
             assert self.call_function("open_node", options, ctypes.byref(self.handle)) == "OK"
 

@@ -10,7 +10,7 @@ class NvmeHost:
     def __init__(self, export, host_id):
         address = get_nvme_endpoint(export)
         self.admin_queue = NvmeQueue(*address, 0, 0xFFFF, host_id)
-        self.io_queue = NvmeQueue(*address, 1, self.admin_queue.controller_id, host_id)
+        self.io_queue = self.admin_queue.connect_io_queue()
 
     def close_connections(self):
         self.admin_queue.close()

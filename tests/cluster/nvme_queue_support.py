@@ -26,4 +26,4 @@ def serve_nvme(cluster, volume_name="volume", **options):
 def connect_queues(server, port=None):
     """Returns the admin queue and the IO queue."""
     admin_queue = NvmeQueue(server.port, server.subsystem_nqn, 0, 0xFFFF)
-    return admin_queue, NvmeQueue(port or server.port, server.subsystem_nqn, 1, admin_queue.controller_id)
+    return admin_queue, admin_queue.connect_io_queue(port=port)

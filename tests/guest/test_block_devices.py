@@ -57,7 +57,7 @@ def test_ext4_survives_a_target_kill_and_daemon_restarts(cluster, node, frontend
         cluster.run("volume", "resize", "volume", size="512M")
         node.wait_for_size(device, 512 << 20)
     node.run_script("twinblock detach volume --force")
-    assert node.run_script(f"(dd if={device} count=1 iflag=direct 2>/dev/null || true) | wc -c") == "0"
+    assert node.run_script(f"(dd if={device} bs=4k count=1 iflag=direct 2>/dev/null || true) | wc -c") == "0"
     cluster.wait_until_healthy()
     cluster.verify_volume("volume")
 

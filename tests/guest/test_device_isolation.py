@@ -24,7 +24,7 @@ def test_restart_beside_a_failed_nbd_device_keeps_the_others_working(cluster, no
         lambda: node.run_script("twinblock detach failed --force && echo detached || true") == "detached",
         "the detach",
     )
-    node.run_script(f"dd if={healthy} of=/dev/null count=1 iflag=direct")
+    node.run_script(f"dd if={healthy} of=/dev/null bs=4k count=1 iflag=direct")
 
     # A loop device, as of `mount -o offset=N`, does not claim its backing device.
     node.run_script(

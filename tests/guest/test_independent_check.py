@@ -39,11 +39,13 @@ def wait_for_requests(node, job_names):
 
 
 @pytest.mark.slow
-def test_block_devices_pass_the_independent_check(cluster, node):
+@pytest.mark.parametrize("sector_size_bytes", [512, 4096])
+def test_block_devices_pass_the_independent_check(cluster, node, sector_size_bytes):
     shutil.copytree(INDEPENDENT_DIRECTORY, node.exchange_directory / "independent")
     devices = {}
     for mode, frontend in DEVICE_FRONTENDS.items():
-        export = node.attach_export(cluster.create_volume(mode, VOLUME_SIZE), f"{frontend},nvme-tcp", mode)
+        cluster.create_volume(mode, VOLUME_SIZE, sector_size=sector_size_bytes)
+        export = node.attach_export(mode, f"{frontend},nvme-tcp", mode)
         devices[f"{mode}-{frontend}"] = (mode, export["device"])
         devices[f"{mode}-nvme"] = (mode, node.connect_nvme(export))
     for job_name, (mode, device) in devices.items():

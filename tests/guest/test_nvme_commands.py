@@ -11,10 +11,11 @@ def assert_command_fails(node, command, expected_text):
     assert expected_text in node.run_script(f"if {command}; then exit 1; fi")
 
 
-def check_data_commands(node, device):
+def check_data_commands(node, device, sector_size_bytes):
     node.run_script("head -c 512K /dev/urandom >data")
-    for size_bytes in (512, 512 << 10):  # In the capsule, and after R2T.
-        arguments = f"{device} --start-block 3 --block-count {size_bytes // 512 - 1} --data-size {size_bytes}"
+    for size_bytes in (sector_size_bytes, 512 << 10):  # In the capsule, and after R2T.
+        sector_count = size_bytes // sector_size_bytes
+        arguments = f"{device} --start-block 3 --block-count {sector_count - 1} --data-size {size_bytes}"
         node.run_script(
             f"""
             nvme write {arguments} --data data
@@ -27,7 +28,7 @@ def check_data_commands(node, device):
     node.run_script(
         f"""
         nvme write-zeroes {device} --start-block 3 --block-count 99
-        nvme dsm {device} --ad --slbs 103,503 --blocks 400,524
+        nvme dsm {device} --ad --slbs 103,113 --blocks 10,{sector_count - 110}
         nvme flush {device}
         nvme compare {arguments} --data /dev/zero
         """
@@ -53,10 +54,12 @@ def check_reservation_commands(node, device):
 
 
 @pytest.mark.parametrize(
-    "digest_options", ["", "--hdr-digest", "--data-digest", "--hdr-digest --data-digest"]
+    "digest_options, sector_size_bytes",
+    [("", 4096), ("--hdr-digest", 512), ("--data-digest", 512), ("--hdr-digest --data-digest", 4096)],
 )
-def test_commands_work_with_each_digest_combination(cluster, node, digest_options):
-    export = node.attach_export(cluster.create_volume("volume", "64M"), "nvme-tcp", "shared")
+def test_commands_work_with_each_digest_combination(cluster, node, digest_options, sector_size_bytes):
+    cluster.create_volume("volume", "64M", sector_size=sector_size_bytes)
+    export = node.attach_export("volume", "nvme-tcp", "shared")
     discovery = f"nvme discover {NVME_OPTIONS} {digest_options}"
     records = json.loads(node.run_script(f"{discovery} --output-format json"))["records"]
     assert [record["subnqn"] for record in records] == [export["subsystem_nqn"]]
@@ -66,12 +69,11 @@ def test_commands_work_with_each_digest_combination(cluster, node, digest_option
     assert "is not allowed" in node.run_script("dmesg")
 
     device = node.connect_nvme(export, digest_options)
-    assert (
-        json.loads(node.run_script(f"nvme id-ns {device} --output-format json"))["nsze"] == (64 << 20) // 512
-    )
-    assert node.run_script(f"blockdev --getss --getpbsz {device}").split() == ["512", "4096"]
+    namespace = json.loads(node.run_script(f"nvme id-ns {device} --output-format json"))
+    assert namespace["nsze"] == (64 << 20) // sector_size_bytes
+    assert node.run_script(f"blockdev --getss --getpbsz {device}").split() == [str(sector_size_bytes), "4096"]
     assert int(node.run_script(f"cat /sys/block/$(basename {device})/queue/discard_max_hw_bytes")) == 2 << 30
-    check_data_commands(node, device)
+    check_data_commands(node, device, sector_size_bytes)
     check_reservation_commands(node, device)
 
     for size_bytes in (128 << 20, 256 << 20):
@@ -79,6 +81,6 @@ def test_commands_work_with_each_digest_combination(cluster, node, digest_option
         cluster.run("volume", "resize", "volume", size=size_bytes)
         node.wait_for_size(device, size_bytes)
     assert "reconnect" not in node.run_script("dmesg").lower()
-    node.run_script(f"nvme write {device} --data-size 512 --data data; nvme disconnect-all")
+    node.run_script(f"nvme write {device} --data-size {sector_size_bytes} --data data; nvme disconnect-all")
     assert '"failed"' not in node.run_script("twinblock daemon status --json")
     node.run_script("twinblock detach volume")

@@ -3,7 +3,6 @@
 import re
 
 from frontend_support import connect_nbd
-from harness.known_issue import expect_defect, known_issue
 from harness.machine import wait_until
 
 SIZE_BYTES = 2 << 20
@@ -19,9 +18,9 @@ os.pwrite(os.open(sys.argv[1], os.O_WRONLY | os.O_DIRECT), memoryview(memory)[51
 
 
 def find_torn_blocks(cluster, node, frontend, sector_size_bytes):
-    """Returns the blocks in which Linux has split the write, or that were read half-written."""
+    """Returns the blocks in which Linux has split the write, and those that were read half-written."""
     name = f"{frontend}-{sector_size_bytes}"
-    options = {} if sector_size_bytes == 512 else {"sector_size": sector_size_bytes}
+    options = {} if sector_size_bytes == 4096 else {"sector_size": sector_size_bytes}
     cluster.run("volume", "create", name, size="16M", **options)
     device = node.attach_device(name, frontend)
     assert node.run_script(f"blockdev --getss --getsize64 {device}") == f"{sector_size_bytes}\n{16 << 20}"
@@ -48,24 +47,19 @@ def find_torn_blocks(cluster, node, frontend, sector_size_bytes):
     wait_until(is_write_complete, "the write")
     first_sectors = re.findall(r"issue: \S+ W.* (\d+) \+ ", node.run_script(f"cat {TRACE_DIRECTORY}/trace"))
     assert len(first_sectors) > 1
-    torn_offsets.update(sector // 8 * 4096 for sector in map(int, first_sectors) if sector % 8)
+    split_offsets = {sector // 8 * 4096 for sector in map(int, first_sectors) if sector % 8}
     node.run_script(
         f"blkdiscard -f -o 4096 -l 4096 {device}; blkdiscard -f --zeroout -o 12288 -l 4096 {device}"
     )
     assert reader.pread(5 * 4096, 0) == (b"n" * 4096 + bytes(4096)) * 2 + b"n" * 4096
-    return torn_offsets
+    return split_offsets, torn_offsets
 
 
-def test_direct_write_of_whole_blocks_tears_no_block(cluster, node):
+def test_direct_write_of_whole_blocks_tears_no_block_by_default(cluster, node):
     for frontend in ("ublk", "nvme-tcp", "nbd-device"):
-        assert not find_torn_blocks(cluster, node, frontend, 4096), frontend
+        assert find_torn_blocks(cluster, node, frontend, 4096) == (set(), set()), frontend
 
 
-@known_issue(
-    "with 512-byte sectors, Linux splits a direct write from an unaligned buffer inside a block",
-    is_strict=False,
-)
-def test_direct_write_to_an_nbd_device_with_small_sectors_tears_no_block(cluster, node):
-    torn_offsets = find_torn_blocks(cluster, node, "nbd-device", 512)
-    with expect_defect():
-        assert not torn_offsets
+def test_small_sectors_tear_only_the_blocks_that_linux_splits(cluster, node):
+    split_offsets, torn_offsets = find_torn_blocks(cluster, node, "nbd-device", 512)
+    assert torn_offsets <= split_offsets

@@ -20,7 +20,7 @@ def test_export_that_holds_swap_serves_after_memory_reclaim(cluster, node):
         """
     )
     device = node.attach_device(cluster.create_volume("swap"), "nbd-device")
-    read_command = f"dd if={device} of=/dev/null count=1 iflag=direct"
+    read_command = f"dd if={device} of=/dev/null bs=4k count=1 iflag=direct"
     node.run_script(f"mkswap {device}; swapon {device}; {read_command}")
     node.start_job("reclaim", "bash -c 'while :; do echo 1G >/sys/fs/cgroup/daemon/memory.reclaim; done'")
     node.run_script("until [ $(cat /sys/fs/cgroup/daemon/memory.swap.current) != 0 ]; do sleep 0.1; done")

@@ -123,7 +123,7 @@ def interrupt_partition_scan(cluster, node, killed_processes):
         lambda: node.run_script("twinblock daemon status | awk '/^scanned .* ok / { print $NF }'"),
         "the device",
     )
-    node.run_script(f"dd if={device} of=/dev/null count=1 iflag=direct; twinblock detach scanned")
+    node.run_script(f"dd if={device} of=/dev/null bs=4k count=1 iflag=direct; twinblock detach scanned")
 
 
 @pytest.mark.extended
@@ -226,7 +226,7 @@ def crash_while_resize_holds_the_netlink_lock(cluster, node, kills_helper):
     assert_writers_continue(node, devices)
     status, _ = node.wait_for_job("zero")
     node.wait_for_size(device, 384 << 20)
-    node.run_script(f"dd if={device} of=/dev/null count=1 iflag=direct")
+    node.run_script(f"dd if={device} of=/dev/null bs=4k count=1 iflag=direct")
     return status != 0 or f"I/O error, dev {device.removeprefix('/dev/')}," in node.run_script("dmesg")
 
 

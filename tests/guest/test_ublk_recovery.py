@@ -14,7 +14,7 @@ WRITTEN_BYTES = 1 << 20
 
 def make_read_command(device):
     """Reads past fio's range: its writes overlap, and a resend fails after a read and an overwrite."""
-    return f"dd if={device} of=/dev/null skip={WRITTEN_BYTES // 512} count=1 iflag=direct"
+    return f"dd if={device} of=/dev/null bs=4k skip={WRITTEN_BYTES // 4096} count=1 iflag=direct"
 
 
 def restart_after_kill(node, devices):

@@ -17,7 +17,7 @@ import time
 from pathlib import Path
 from queue import SimpleQueue
 
-from queues import HOST_NQN, NbdQueue, NvmeQueue
+from queues import HOST_NQN, SECTOR_SIZE, NbdQueue, NvmeQueue
 
 BUILD_DIRECTORY = Path(os.environ.get("TWINBLOCK_BUILD_DIRECTORY", Path(__file__).parents[2] / "build"))
 TWINBLOCK = BUILD_DIRECTORY / "bin" / "twinblock"
@@ -35,6 +35,7 @@ class LibraryAttachment:
     MODES = {"exclusive": 0, "shared": 1, "read-only": 2}
     STATUS_NAMES = {0: "ok", 7: "timeout", 12: "fenced", 14: "miscompare"}
     has_compare_and_write = True
+    sector_size = SECTOR_SIZE
 
     def __init__(self, volume_name, node_name, mode, preempt):
         self.library = ctypes.CDLL(str(BUILD_DIRECTORY / "lib" / "libtwinblock.so"))
@@ -91,6 +92,8 @@ class LibraryAttachment:
 class SubmissionQueue:
     """Uses twinblock_submit in place of the blocking functions. For one thread."""
 
+    sector_size = SECTOR_SIZE
+
     def __init__(self, attachment):
         self.attachment, self.statuses = attachment, SimpleQueue()
         callback_type = ctypes.CFUNCTYPE(None, ctypes.c_int, ctypes.c_void_p)
@@ -120,11 +123,12 @@ class SubmissionQueue:
 class DeviceAttachment:
     """Direct IO to a kernel block device that the caller has attached. All threads share it."""
 
-    BLKZEROOUT = 0x127F
+    BLKSSZGET, BLKZEROOUT = 0x1268, 0x127F
     has_compare_and_write = False
 
     def __init__(self, device_path):
         self.pid, self.descriptor = os.getpid(), os.open(device_path, os.O_RDWR | os.O_DIRECT)
+        (self.sector_size,) = struct.unpack("i", fcntl.ioctl(self.descriptor, self.BLKSSZGET, bytes(4)))
 
     def open_queue(self):
         return self
@@ -196,7 +200,7 @@ class ServedAttachment:
         if (self.thread_count - 1) % THREADS_PER_CONNECTION != 0:
             return self.queues[-1]
         if self.is_nvme:
-            queue = NvmeQueue(self.port, self.subsystem_nqn, len(self.queues), self.queues[0].controller_id)
+            queue = self.queues[0].connect_io_queue(len(self.queues))
         else:
             queue = NbdQueue(self.socket_path, self.volume_name)
         self.queues.append(queue)
@@ -206,7 +210,7 @@ class ServedAttachment:
         """Returns a new NBD connection, or the IO queue of a new NVMe controller. Closes nothing."""
         self.queues.append(self.connect_to_server())
         if self.is_nvme:
-            self.queues.append(NvmeQueue(self.port, self.subsystem_nqn, 1, self.queues[-1].controller_id))
+            self.queues.append(self.queues[-1].connect_io_queue())
         return self.queues[-1]
 
     def detach(self):
@@ -242,7 +246,8 @@ class ResendingAttachment:
             self.queues = [NbdQueue(self.address, self.name)]
         else:
             self.queues = [NvmeQueue(int(self.address), self.name, 0, 0xFFFF)]
-            self.queues.append(NvmeQueue(int(self.address), self.name, 1, self.queues[0].controller_id))
+            self.queues.append(self.queues[0].connect_io_queue())
+            self.queues[1].reuses_request_ids = True
         return self.queues[-1]
 
     def open_queue(self):

@@ -46,7 +46,7 @@ class EvictionScenario(RecordedCluster):
 
     def start_load(self):
         for volume_name in self.volume_names:
-            self.cluster.create_volume(volume_name, PADDING_OFFSETS.stop)
+            self.create_volume(volume_name, PADDING_OFFSETS.stop)
         write_padding("shared", PADDING_OFFSETS)
         for interface in INTERFACES:
             self.start_recorder("shared", f"shared-{interface}", interface, "shared", "--threads=3")
@@ -194,7 +194,7 @@ class EvictionScenario(RecordedCluster):
         target_id = self.cluster.get_replica_targets("shared")[0]
         names, filled_names = [], []
         while len(filled_names) < 3:
-            names.append(self.cluster.create_volume(f"filler-{len(names)}", "1G"))
+            names.append(self.create_volume(f"filler-{len(names)}", "1G"))
             if target_id in self.cluster.get_replica_targets(names[-1]):
                 filled_names.append(names[-1])
         original_ids = set(self.get_replica_states())

@@ -34,7 +34,7 @@ class FailoverScenario(RecordedCluster):
 
     def start_load(self):
         for volume_name in VOLUME_NAMES:
-            self.cluster.create_volume(volume_name, VOLUME_SIZE, copies=SHARED_VOLUMES.get(volume_name, 2))
+            self.create_volume(volume_name, VOLUME_SIZE, copies=SHARED_VOLUMES.get(volume_name, 2))
         for interface in INTERFACES:
             for volume_name in SHARED_VOLUMES:
                 self.start_recorder(volume_name, f"{volume_name}-{interface}", interface, "shared")
@@ -69,7 +69,7 @@ class FailoverScenario(RecordedCluster):
 
     def release_writes_after_fence(self):
         """Nobody else writes these volumes, so a write that lands after its fence stays visible."""
-        names = [self.cluster.create_volume(f"stale-{interface}", VOLUME_SIZE) for interface in INTERFACES]
+        names = [self.create_volume(f"stale-{interface}", VOLUME_SIZE) for interface in INTERFACES]
         for name, interface in zip(names, INTERFACES):
             flags = ["--once", "--threads=16", "--interval-seconds=0.03"]
             self.start_recorder(name, name, interface, "exclusive", *flags)
@@ -99,7 +99,7 @@ class FailoverScenario(RecordedCluster):
 
     def abandon_connections(self):
         for interface in ("nbd", "nvme"):
-            name = self.cluster.create_volume(f"reconnect-{interface}", "64M")
+            name = self.create_volume(f"reconnect-{interface}", "64M")
             with self.record_fault(f"abandon {interface} connections with unanswered writes"):
                 ReconnectingClient(self.cluster, name, interface, self.get_record_path(name)).run_reconnects()
 

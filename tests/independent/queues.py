@@ -15,6 +15,9 @@ REPLY_TIMEOUT_SECONDS = 90
 class Queue:
     """A connection with many requests in flight. A thread passes each message to its request's inbox."""
 
+    sector_size = SECTOR_SIZE
+    reuses_request_ids = False  # A reused id tells the server that the earlier reply has arrived.
+
     def __init__(self, connection):
         self.connection, self.send_lock = connection, threading.Lock()
         self.request_ids, self.inboxes, self.error = itertools.count(1), {}, None
@@ -50,8 +53,9 @@ class Queue:
     def open_request(self):
         """Yields an id that no request in flight has."""
         inbox, request_id = SimpleQueue(), None
+        candidate_ids = itertools.count(1) if self.reuses_request_ids else self.request_ids
         while self.inboxes.get(request_id) is not inbox:
-            self.inboxes.setdefault(request_id := next(self.request_ids) % 0xFFFF, inbox)
+            self.inboxes.setdefault(request_id := next(candidate_ids) % 0xFFFF, inbox)
         if self.error:
             raise self.error
         yield request_id
@@ -115,6 +119,7 @@ class NvmeQueue(Queue):
     def __init__(self, port, subsystem_nqn, queue_id, controller_id, host_id=b"\1"):
         super().__init__(socket.create_connection(("127.0.0.1", port), REPLY_TIMEOUT_SECONDS))
         self.connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        self.port, self.subsystem_nqn, self.host_id = port, subsystem_nqn, host_id
         self.send_bytes(struct.pack("<BBBBI120x", 0, 0, 128, 0, 128))
         (self.max_pdu_data_size,) = struct.unpack_from("<I", self.receive_bytes(128), 12)
         self.discard_opcodes = itertools.cycle([8, 9])  # Write Zeroes and Dataset Management
@@ -128,6 +133,16 @@ class NvmeQueue(Queue):
         if status != "ok":
             self.close()
             raise ConnectionError(f"connecting queue {queue_id}: {status}")
+
+    def connect_io_queue(self, queue_id=1, port=None, queue_type=None):
+        """Returns a queue of this admin queue's controller, with the sector size of its namespace."""
+        status, namespace = self.execute_command(6, (0, 0, 0), read_size=4096)  # Identify Namespace
+        if status != "ok":
+            raise ConnectionError(f"identifying the namespace: {status}")
+        arguments = (port or self.port, self.subsystem_nqn, queue_id, self.controller_id, self.host_id)
+        queue = (queue_type or NvmeQueue)(*arguments)
+        queue.sector_size = 1 << namespace[130]  # LBADS of format 0
+        return queue
 
     def receive_message(self):
         header = self.receive_bytes(8)
@@ -168,9 +183,9 @@ class NvmeQueue(Queue):
             self.send_bytes(self.encode_command(command_id, opcode, dwords, data, **options))
             return self.wait_for_completion(command_id, data)
 
-    @staticmethod
-    def encode_range(offset, size):
-        return offset // SECTOR_SIZE, 0, size // SECTOR_SIZE - 1
+    def encode_range(self, offset, size):
+        assert (offset | size) % self.sector_size == 0, f"{offset=} or {size=} is not a multiple of a sector"
+        return offset // self.sector_size, 0, size // self.sector_size - 1
 
     def read(self, offset, size):
         return self.execute_command(2, self.encode_range(offset, size), read_size=size)
@@ -181,7 +196,8 @@ class NvmeQueue(Queue):
     def discard(self, offset, size):
         if next(self.discard_opcodes) == 8:
             return self.execute_command(8, self.encode_range(offset, size))
-        data = struct.pack("<IIQ", 0, size // SECTOR_SIZE, offset // SECTOR_SIZE)
+        first_sector, _, last_index = self.encode_range(offset, size)
+        data = struct.pack("<IIQ", 0, last_index + 1, first_sector)
         return self.execute_command(9, (0, 4, 0), data)
 
     def compare_and_write(self, offset, expected, data):

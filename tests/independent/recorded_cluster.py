@@ -26,7 +26,11 @@ class RecordedCluster:
         self.cluster, self.recorders, self.hosts = cluster, {}, {}
         self.record = Record(self.get_record_path("faults"))
         self.reader_interfaces = itertools.cycle(INTERFACES)
+        self.sector_sizes = itertools.cycle([512, 4096])
         self.start_time = time.time()
+
+    def create_volume(self, name, size, **options):
+        return self.cluster.create_volume(name, size, sector_size=next(self.sector_sizes), **options)
 
     def get_record_path(self, node_name):
         return self.cluster.work_directory / f"{node_name}.jsonl"

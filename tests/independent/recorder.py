@@ -74,6 +74,10 @@ class Recorder:
 
     def execute_request(self, queue, kind, sector, count, expected=None):
         """Returns (status, tags). The status "disconnected" means that no reply arrived."""
+        # The record counts in 512 bytes. A queue with larger sectors gets the enclosing range.
+        alignment = queue.sector_size // SECTOR_SIZE
+        sector, count = sector - sector % alignment, count + sector % alignment
+        count += -count % alignment
         tags = [0 if kind in ("read", "discard") else next(self.tags)] * count
         if kind in ("read", "discard"):
             arguments = [count * SECTOR_SIZE]

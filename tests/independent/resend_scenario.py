@@ -198,7 +198,7 @@ class ResendScenario(RecordedCluster):
     def run_steps(self, random_seconds, generator):
         self.start_daemon()
         for volume_name in self.volume_names:
-            self.cluster.create_volume(volume_name, VOLUME_SIZE)
+            self.create_volume(volume_name, VOLUME_SIZE)
             self.start_clients(volume_name)
         for volume_name in ("exclusive", "disjoint-qemu"):
             self.start_recorder(volume_name, f"reader-{volume_name}", "library", "read-only", "--threads=2")

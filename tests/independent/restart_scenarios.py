@@ -35,7 +35,7 @@ class RestartScenario(RecordedCluster):
 
     def start_load(self):
         for volume_name, copy_count, interface in [("shared", 2, "nbd"), ("triple", 3, "nvme")]:
-            self.cluster.create_volume(volume_name, VOLUME_SIZE, copies=copy_count)
+            self.create_volume(volume_name, VOLUME_SIZE, copies=copy_count)
             for name in ("library", interface):
                 self.start_recorder(volume_name, f"{volume_name}-{name}", name, "shared", "--threads=3")
         self.wait_for_progress()

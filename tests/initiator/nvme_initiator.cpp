@@ -33,13 +33,14 @@ nvme::Command make_shutdown_command() {
   return command;
 }
 
-nvme::Command make_sector_command(nvme::Opcode opcode, uint64_t offset_bytes, size_t size_bytes) {
-  const uint64_t sector = offset_bytes / kSectorSize;
+nvme::Command make_sector_command(nvme::Opcode opcode, uint64_t offset_bytes, size_t size_bytes,
+                                  uint32_t sector_size_bytes) {
+  const uint64_t sector = offset_bytes / sector_size_bytes;
   return {.opcode = opcode,
           .namespace_id = nvme::kNamespaceId,
           .dword10 = static_cast<uint32_t>(sector),
           .dword11 = static_cast<uint32_t>(sector >> 32),
-          .dword12 = static_cast<uint32_t>(size_bytes / kSectorSize - 1)};
+          .dword12 = static_cast<uint32_t>(size_bytes / sector_size_bytes - 1)};
 }
 
 Task<NvmeResponse> NvmeInitiator::connect_queue(NvmeConnectOptions options) {
@@ -76,12 +77,16 @@ Task<NvmeResponse> NvmeInitiator::execute_command(nvme::Command command, ByteSpa
 }
 
 Task<uint32_t> NvmeInitiator::read(uint64_t offset_bytes, MutableByteSpan data) {
-  co_return (co_await execute_command(make_sector_command(nvme::kRead, offset_bytes, data.size()), {}, data))
+  co_return (
+      co_await execute_command(
+          make_sector_command(nvme::kRead, offset_bytes, data.size(), options_.sector_size_bytes), {}, data))
       .status;
 }
 
 Task<uint32_t> NvmeInitiator::write(uint64_t offset_bytes, ByteSpan data) {
-  co_return (co_await execute_command(make_sector_command(nvme::kWrite, offset_bytes, data.size()), data))
+  co_return (
+      co_await execute_command(
+          make_sector_command(nvme::kWrite, offset_bytes, data.size(), options_.sector_size_bytes), data))
       .status;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/ids.h"
 #include "frontend/nvme_tcp/pdu.h"
 #include "initiator/initiator.h"
 
@@ -13,6 +14,7 @@ struct NvmeConnectOptions {
   uint16_t queue_id = 0;
   uint16_t controller_id = nvme::kDynamicControllerId;
   uint32_t keep_alive_timeout_ms = 0;
+  uint32_t sector_size_bytes = kSectorSize;
   bool disables_flow_control = false;
   uint32_t max_capsule_data_bytes = nvme::kMaxCapsuleDataBytes;
   uint32_t max_data_pdu_bytes = nvme::kMaxTransferBytes;
@@ -27,7 +29,8 @@ nvme::Command make_connect_command(const NvmeConnectOptions& options);
 nvme::ConnectData make_connect_data(const NvmeConnectOptions& options);
 nvme::Command make_enable_command();
 nvme::Command make_shutdown_command();
-nvme::Command make_sector_command(nvme::Opcode opcode, uint64_t offset_bytes, size_t size_bytes);
+nvme::Command make_sector_command(nvme::Opcode opcode, uint64_t offset_bytes, size_t size_bytes,
+                                  uint32_t sector_size_bytes = kSectorSize);
 
 // The host's side of one NVMe/TCP queue.
 class NvmeInitiator final : public Initiator {

@@ -3,7 +3,7 @@
 #include <boost/algorithm/hex.hpp>
 #include <boost/algorithm/string/case_conv.hpp>
 
-#include "base/ids.h"
+#include "protocol/sector_size.h"
 
 namespace twinblock {
 namespace {
@@ -90,7 +90,7 @@ Json convert_to_json(const Message& message) {
 
 Json convert_volume_to_json(const pb::AdminReply& reply) {
   Json volume = convert_to_json(reply.volume().volume());
-  if (volume["sector_size_bytes"] == 0) volume["sector_size_bytes"] = kSectorSize;
+  volume["sector_size_bytes"] = decode_sector_size(reply.volume().volume().sector_size_bytes());
   volume["used_bytes"] = reply.used_bytes();
   volume["reservation"] = convert_to_json(reply.volume().reservation());
   volume["attachments"] = convert_to_json(reply.volume())["attachments"];

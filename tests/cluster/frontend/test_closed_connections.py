@@ -65,8 +65,7 @@ def count_writes_replaced_by_closed_queues(cluster, is_remote):
     replaced_count = 0
     for first_offset_bytes in range(0, 20 * MIB, MIB):
         admin_queue = NvmeQueue(server.port, server.subsystem_nqn, 0, 0xFFFF)
-        queue_type = RemoteQueue if is_remote else NvmeQueue
-        queue = queue_type(server.port, server.subsystem_nqn, 1, admin_queue.controller_id)
+        queue = admin_queue.connect_io_queue(queue_type=RemoteQueue if is_remote else NvmeQueue)
         queue.connection.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, MIB)
         assert queue.write(32 * MIB + first_offset_bytes, OLD_BLOCK)[0] == "ok"
         server.pause()

@@ -57,7 +57,7 @@ def test_reads_that_wait_for_limits_stall_no_nvme_admin_queue(cluster, monkeypat
         address = int(export["nvme_address"].rpartition(":")[2]), export["subsystem_nqn"]
         start_time = time.monotonic()
         admin_queue = NvmeQueue(*address, 0, 0xFFFF)
-        queue = NvmeQueue(*address, 1, admin_queue.controller_id)
+        queue = admin_queue.connect_io_queue()
         queues += [admin_queue, queue]
         for command_id in range(100, 132):
             queue.inboxes[command_id] = SimpleQueue()
@@ -73,8 +73,7 @@ def test_full_queues_of_deallocations_take_bounded_memory(cluster):
     cluster.create_volume("volume")
     server = serve_nvme(cluster)
     admin_queue, first_queue = connect_queues(server)
-    address = server.port, server.subsystem_nqn
-    queues = [first_queue] + [NvmeQueue(*address, index, admin_queue.controller_id) for index in range(2, 9)]
+    queues = [first_queue] + [admin_queue.connect_io_queue(index) for index in range(2, 9)]
     ranges = b"".join(struct.pack("<IIQ", 0, 8, 16 * index) for index in range(range_count))
     initial_mib = get_memory_mib(server.pid)
     server.pause()

@@ -42,7 +42,7 @@ class NvmeHost:
         with pytest.MonkeyPatch.context() as patch:
             patch.setattr(queues, "HOST_NQN", export["host_nqn"])
             self.admin_queue = queues.NvmeQueue(*address, 0, 0xFFFF)
-            self.queue = queues.NvmeQueue(*address, 1, self.admin_queue.controller_id)
+            self.queue = self.admin_queue.connect_io_queue()
 
     def change_reservation(self, action, current_key=0, other_key=0):
         opcode, action_field = self.COMMANDS[action]
