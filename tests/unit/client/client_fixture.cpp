@@ -25,6 +25,9 @@ void ClientTest::SetUp() {
                                                           std::vector<std::string>{kManagerAddress}, nullptr);
   for (const char* name : {"target-1", "target-2", "target-3"}) add_target(name);
   simulation_.run_for(2s);
+  pb::AdminRequest bootstrap_request;
+  bootstrap_request.mutable_bootstrap_cluster();
+  run_admin(bootstrap_request);
   create_volume("data", 16 << 20);
   fabric_.send_observer = [this](const sim::Process& source, const sim::Process& destination, ByteSpan bytes,
                                  bool /*is_from_initiator*/) { record_requests(source, destination, bytes); };

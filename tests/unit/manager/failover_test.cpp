@@ -170,9 +170,10 @@ TEST_F(FailoverTest, RestartedReplicaInRunningClusterServesAfterTwoSecondsButDef
 }
 
 TEST_F(FailoverTest, EmptyTargetTakesNoMoreThanItsShareOfReplacements) {
-  start_cluster(0);
+  start_processes(0);
   for (int count = 0; count < 20; ++count) add_target(4).start();
   simulation.run_for(1s);
+  bootstrap_cluster();
   for (int number = 0; number < 100; ++number) create_volume(fmt::format("v{}", number), kGiB);
   StubTarget& empty_target = add_target(4);
   start_target(empty_target);

@@ -12,6 +12,16 @@ void parse_text(const std::string& text, google::protobuf::Message& message) {
 }
 
 void ManagerFixture::start_cluster(int target_count, int manager_count) {
+  start_processes(target_count, manager_count);
+  bootstrap_cluster();
+}
+
+void ManagerFixture::bootstrap_cluster() {
+  expect_admin("bootstrap_cluster {}");
+  audit_events.clear();
+}
+
+void ManagerFixture::start_processes(int target_count, int manager_count) {
   for (int number = 1; number <= manager_count; ++number) {
     managers.push_back({simulation.add_process(fmt::format("manager-{}", number), Role::kManager), {}, {}});
     addresses.push_back(fmt::format("manager-{}:1", number));

@@ -47,6 +47,9 @@ class ManagerFixture : public testing::Test {
   };
 
   // Returns once all targets have registered.
+  void start_processes(int target_count, int manager_count = 1);
+  void bootstrap_cluster();
+  // Both steps.
   void start_cluster(int target_count = 4, int manager_count = 1);
   void start_manager_process(size_t index);
   void crash_manager(size_t index);

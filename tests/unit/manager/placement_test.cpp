@@ -13,13 +13,14 @@ class PlacementTest : public ManagerFixture, public testing::WithParamInterface<
     target_count = copy_count + 1 + static_cast<int>(random.draw_below(10));
     drive_count = 1 + static_cast<int>(random.draw_below(3));
     const bool has_racks = target_count % 2 == 0 && target_count >= 2 * (copy_count + 1);
-    start_cluster(0);
+    start_processes(0);
     for (int index = 0; index < target_count; ++index) {
       StubTarget& target = add_target(drive_count);
       if (has_racks) target.rack = fmt::format("rack-{}", index / 2);
       target.start();
     }
     simulation.run_for(1s);
+    bootstrap_cluster();
   }
 
   uint64_t get_provisionable_bytes() const {

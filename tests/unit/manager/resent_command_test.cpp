@@ -215,9 +215,9 @@ TEST_F(CommandLogTest, LostRequestIsExecutedUnlessItsNameWasReused) {
   create_volume("other");
   expect_admin(kDeletion);
   create_volume("v");
-  EXPECT_EQ(run_admin("delete_volume { name: 'v' } first_sent_after_sequence: 2").get_code(),
+  EXPECT_EQ(run_admin("delete_volume { name: 'v' } first_sent_after_sequence: 3").get_code(),
             ErrorCode::kTimeout);
-  expect_admin("delete_volume { name: 'other' } first_sent_after_sequence: 2");
+  expect_admin("delete_volume { name: 'other' } first_sent_after_sequence: 3");
   EXPECT_EQ(expect_admin("list_volumes {}").volumes(0).name(), "v");
 }
 
@@ -263,7 +263,7 @@ TEST_F(CommandLogTest, ResentRecoveryDoesNotDiscardLaterMetadata) {
 
 TEST_F(CommandLogTest, LogIsBoundedAndRefusesAResendThatItHasForgotten) {
   start_with_one_group();
-  const std::string deletion = fmt::format("{} idempotency_key: 7 first_sent_after_sequence: 1", kDeletion);
+  const std::string deletion = fmt::format("{} idempotency_key: 7 first_sent_after_sequence: 2", kDeletion);
   expect_admin(deletion);
   create_volume("v");
   for (size_t count = 0; count < kMaxLoggedCommandCount + 500; ++count) expect_admin("rebalance {}");

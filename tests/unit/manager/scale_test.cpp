@@ -152,8 +152,9 @@ class ScaleTest : public ManagerFixture {
 TEST_F(ScaleTest, ControlPlaneMeetsDeploymentGoals) {
   options.overcommit_ratio = 12;
   metadata.latency = 5ms;
-  start_cluster(0, 2);
+  start_processes(0, 2);
   start_peers();
+  bootstrap_cluster();
   EXPECT_LT(measure("create volumes", create_volumes()), 60s);
   EXPECT_LT(measure("attach volumes", attach_volumes()), 60s);
   const pb::ClusterStatus status = get_status();

@@ -11,9 +11,10 @@ class SpaceTest : public ManagerFixture {
   void start_thin_cluster(int target_count, int volume_count) {
     options.overcommit_ratio = 20;
     options.groups_per_volume = 1;
-    start_cluster(0);
+    start_processes(0);
     for (int index = 0; index < target_count; ++index) start_target();
     simulation.run_for(1s);
+    bootstrap_cluster();
     for (int index = 0; index < volume_count; ++index) {
       const pb::VolumeState state = create_volume(fmt::format("v{}", index), 256 * kMiB);
       group_ids.push_back(state.volume().extents(0).group_ids(0));

@@ -72,7 +72,7 @@ TEST_F(StatusTest, DrainProgressNeverDecreases) {
 }
 
 TEST_F(StatusTest, SharedRackIsListedUntilARebalance) {
-  start_cluster(0);
+  start_processes(0);
   const auto start_target = [&](const std::string& rack) {
     StubTarget& target = add_target();
     target.rack = rack;
@@ -81,6 +81,7 @@ TEST_F(StatusTest, SharedRackIsListedUntilARebalance) {
   };
   start_target("left");
   start_target("left");
+  bootstrap_cluster();
   create_volume("v");
   ASSERT_THAT(list_causes(), ElementsAre("shared_rack"));
   EXPECT_EQ(get_status().health(), "ok");
