@@ -14,15 +14,15 @@ std::string RevisionCounters::make_key(const TargetDrive& drive) const {
 }
 
 std::optional<MetadataRevision> RevisionCounters::load_revision() const {
-  std::optional<MetadataRevision> newest;
-  if (options_.commit_counters == nullptr || !is_rule_enabled(ProtocolRule::kM2Counter)) return newest;
+  if (options_.commit_counters == nullptr || !is_rule_enabled(ProtocolRule::kM2Counter)) return std::nullopt;
+  MetadataRevision newest;
   for (const auto& drive : drives_) {
     if (!drive->is_open()) continue;
     for (const auto& [term_id, number] : options_.commit_counters->read_counters(make_key(*drive))) {
-      if (number != 0) newest = std::max(newest.value_or(MetadataRevision()), {number, term_id});
+      newest.merge({number, term_id});
     }
   }
-  return newest;
+  return newest.number == 0 ? std::nullopt : std::optional(newest);
 }
 
 // Each term has its own counter, with the term id in place of an incarnation.

@@ -2,7 +2,6 @@
 
 #include "base/address.h"
 #include "base/quoted_text.h"
-#include "base/version.h"
 
 namespace twinblock::manager {
 namespace {
@@ -117,8 +116,7 @@ void Observations::remove_expired_entries() {
 
 std::string Observations::get_version(SessionId id) const {
   const auto entry = sessions.find(id);
-  return entry == sessions.end() || entry->second.version.empty() ? kUnreportedVersion
-                                                                  : entry->second.version;
+  return entry == sessions.end() ? "" : entry->second.version;
 }
 
 Duration Observations::get_silence(const Attachment& attachment) const {

@@ -7,7 +7,6 @@
 #include "base/quoted_text.h"
 #include "protocol/status_outage.h"
 #include "protocol/status_states.h"
-#include "tools/cli/manager_exit_monitor.h"
 #include "tools/cli/output.h"
 #include "tools/local_cluster/local_etcd.h"
 #include "tools/local_cluster/process_control.h"
@@ -84,7 +83,7 @@ Status make_restart_error(const std::string& id) {
                     "{} did not restart: the same process still runs; check the --exec command", id);
 }
 
-// 0 if the manager has not answered, or runs release 1.0.0.
+// 0 if the manager has not answered.
 uint64_t find_process_id(AdminSession& session, const std::string& manager_name) {
   for (const pb::ManagerLink& link : session.get_connection().list_links()) {
     if (link.manager_name() == manager_name) return link.process_id();
@@ -96,18 +95,16 @@ Status restart_manager(AdminSession& session, const MaintenanceOptions& options,
                        const ServerProcess& process) {
   UringEnvironment& environment = session.get_environment();
   const TimePoint deadline = environment.get_time() + options.timeout.value_or(kReturnTimeout);
-  const uint64_t old_id = find_process_id(session, process.id);
-  std::optional<ManagerExitMonitor> exit_monitor;
-  if (old_id == 0) {
-    auto stream = run_task(environment, session.get_networks().control.connect(
-                                            process.address, environment.get_time() + kAdminTimeout));
-    if (!stream.is_ok()) return stream.get_status();
-    exit_monitor.emplace(environment, std::move(*stream));
+  const TimePoint answer_deadline = environment.get_time() + kAdminTimeout;
+  while (find_process_id(session, process.id) == 0) {
+    if (environment.get_time() >= answer_deadline)
+      return make_error(ErrorCode::kTimeout, "{} does not answer", process.id);
+    session.sleep_for(kProbeInterval);
   }
+  const uint64_t old_id = find_process_id(session, process.id);
   TWINBLOCK_RETURN_IF_ERROR(restart_process(session, options, process));
   for (TimePoint exit_deadline = environment.get_time() + kExitTimeout;; session.sleep_for(kProbeInterval)) {
-    const bool has_exited =
-        exit_monitor ? exit_monitor->has_exited() : find_process_id(session, process.id) != old_id;
+    const bool has_exited = find_process_id(session, process.id) != old_id;
     const bool is_running = std::ranges::count(probe_managers(session), process.id, &ManagerProbe::name) > 0;
     if (is_running && has_exited) return {};
     const TimePoint now = environment.get_time();

@@ -82,16 +82,6 @@ class QuorumTest : public MirrorFixture {
     EXPECT_TRUE(record.ParseFromString(metadata.content.at(key)));
     return record;
   }
-  // Rewrites the metadata as release 1.0.0 leaves it.
-  void downgrade_metadata() {
-    auto cluster = load_record<pb::StoredCluster>("cluster");
-    cluster.set_format_version(1);
-    cluster.clear_feature_level();
-    cluster.set_revision(load_record<pb::StoredRevision>("revision").revision());
-    metadata.content["cluster"] = cluster.SerializeAsString();
-    metadata.content.erase("revision");
-    metadata.content.erase("voters");
-  }
   int count_voters() { return load_record<pb::StoredVoters>("voters").names_size(); }
   void expect_former_replica_to_wait(pb::WaitCause cause) {
     EXPECT_EQ(first->drives[0].replicas.begin()->second.installed_epoch(), 1);

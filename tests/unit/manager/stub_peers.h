@@ -62,6 +62,7 @@ class StubTarget final : private ManagerConnection::Handler {
   uint64_t metadata_term_id = 0;
   pb::TargetList target_list;
   bool has_followed_leader = false;
+  bool runs_previous_release = false;
 
   bool keeps_witnesses = true;  // Release 1.0.0 does not.
   bool supports_fence_history = false;

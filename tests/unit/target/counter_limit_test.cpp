@@ -36,9 +36,9 @@ TEST_F(CounterLimitTest, AttachmentsThatShareATagGetNoRangeLock) {
   EXPECT_TRUE(is_range_lock_granted(kWriter));
 }
 
-TEST_F(CounterLimitTest, LargeAttachmentIdGetsNoRangeLockAtFeatureLevel1) {
+TEST_F(CounterLimitTest, LargeAttachmentIdGetsARangeLock) {
   add_attachment(kTagGenerationUnit);
-  EXPECT_FALSE(is_range_lock_granted(AttachmentId{kTagGenerationUnit}));
+  EXPECT_TRUE(is_range_lock_granted(AttachmentId{kTagGenerationUnit}));
 }
 
 TEST_F(CounterLimitTest, LockIdsWorkNearTheirLimit) {

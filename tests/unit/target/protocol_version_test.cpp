@@ -3,18 +3,36 @@
 namespace twinblock::test {
 namespace {
 
-TEST_F(TargetTest, AnswersInVersion1UntilTheClientAcceptsVersion2) {
+TEST_F(TargetTest, RefusesAClientThatKnowsOnlyVersion1) {
   RawRequest request = make_write(0, {1, 1}, 'a');
   request.header.protocol_version = 1;
-  const ReplyHeader old_reply = call(0, request).header;
-  EXPECT_EQ(old_reply.code, ErrorCode::kOk);
-  EXPECT_EQ(old_reply.protocol_version, 1);
+  const ReplyHeader reply = call(0, request).header;
+  EXPECT_EQ(reply.code, ErrorCode::kUnsupportedVersion);
+  EXPECT_EQ(reply.protocol_version, 1);
+  EXPECT_EQ(read_block(0, 0), "unwritten");
+}
 
-  request.header.flags |= kRequestAcceptsVersion2;
-  const ReplyHeader new_reply = call(0, request).header;
-  EXPECT_EQ(new_reply.protocol_version, 2);
-  EXPECT_GT(new_reply.commit_sequence, new_reply.opened_commit_sequence);
-  EXPECT_GT(call(0, make_write(0, {1, 2}, 'b')).header.commit_sequence, new_reply.commit_sequence);
+TEST_F(TargetTest, AnswersInTheHighestVersionThatTheClientAccepts) {
+  struct Exchange {
+    uint8_t request_version;
+    uint8_t flags;
+    uint8_t reply_version;
+  };
+  uint64_t commit_sequence = 0;
+  for (const Exchange& exchange : std::initializer_list<Exchange>{{1, kRequestAcceptsNextVersion, 2},
+                                                                  {2, 0, 2},
+                                                                  {2, kRequestAcceptsNextVersion, 3},
+                                                                  {3, 0, 3},
+                                                                  {3, kRequestAcceptsNextVersion, 3}}) {
+    RawRequest request = make_write(0, {1, commit_sequence + 1}, 'a');
+    request.header.protocol_version = exchange.request_version;
+    request.header.flags |= exchange.flags;
+    const ReplyHeader reply = call(0, request).header;
+    EXPECT_EQ(reply.code, ErrorCode::kOk);
+    EXPECT_EQ(reply.protocol_version, exchange.reply_version);
+    EXPECT_GT(reply.commit_sequence, reply.opened_commit_sequence);
+    EXPECT_GT(reply.commit_sequence, std::exchange(commit_sequence, reply.commit_sequence));
+  }
 }
 
 TEST_F(TargetTest, RefusesReservedFieldsExceptTheIoClass) {
