@@ -63,7 +63,7 @@ VolumeTable::Change VolumeTable::apply_state(const pb::VolumeState& state) {
 
 void VolumeTable::delete_volume(VolumeId volume_id) {
   deleted_ids_.insert(volume_id);
-  // Only a manager of release 1.0.0 depends on these. See DeletionRecords.
+  // A metadata recovery finds the older ones in the DeletionRecords.
   constexpr size_t kMaxDeletedIdCount = 65536;
   if (deleted_ids_.size() > kMaxDeletedIdCount) deleted_ids_.erase(deleted_ids_.begin());
   auto node = volumes_.extract(volume_id);

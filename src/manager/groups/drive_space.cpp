@@ -60,27 +60,8 @@ bool is_copy_limited(const Group& group, const ReplicaAssignment& assignment) {
              kCopyFitFraction;
 }
 
-// Release 1.0.0 reports only the total of a drive, so this assumes that its complete replicas are equally
-// full.
-pb::ReplicaUsage estimate_usage(const Drive& drive) {
-  std::vector<const Group*> groups;
-  double provisioned_bytes = 1;
-  for (const auto& [id, group] : drive.groups) {
-    if (!group->is_eligible(*group->find_assignment(drive.get_uuid()))) continue;
-    groups.push_back(group);
-    provisioned_bytes += static_cast<double>(group->provisioned_bytes);
-  }
-  const double fraction = static_cast<double>(drive.report.used_bytes()) / provisioned_bytes;
-  pb::ReplicaUsage usage;
-  for (const Group* group : groups) {
-    (*usage.mutable_used_bytes())[to_integer(group->get_id())] =
-        static_cast<uint64_t>(std::min(fraction, 1.0) * static_cast<double>(group->provisioned_bytes));
-  }
-  return usage;
-}
-
 void apply_usage(ClusterState& state, Drive& drive, const pb::ReplicaUsage& usage) {
-  drive.usage_total_bytes = drive.unattributed_bytes = drive.report.used_bytes();
+  drive.unattributed_bytes = drive.report.used_bytes();
   for (const auto& [id, used_bytes] : usage.used_bytes())
     drive.unattributed_bytes = subtract_saturating(drive.unattributed_bytes, used_bytes);
   for (const auto& [id, group] : drive.groups) {
@@ -102,13 +83,7 @@ void apply_usage(ClusterState& state, Drive& drive, const pb::ReplicaUsage& usag
 }  // namespace
 
 void record_drive_usage(ClusterState& state, Drive& drive) {
-  if (drive.report.has_replica_usage()) {
-    apply_usage(state, drive, drive.report.replica_usage());
-    drive.usage_incarnation = drive.stored->incarnation();
-  } else if (drive.usage_incarnation != drive.stored->incarnation() &&
-             drive.usage_total_bytes != drive.report.used_bytes()) {
-    apply_usage(state, drive, estimate_usage(drive));
-  }
+  if (drive.report.has_replica_usage()) apply_usage(state, drive, drive.report.replica_usage());
 }
 
 double get_projected_fraction(const Drive& drive, uint64_t added_bytes) {

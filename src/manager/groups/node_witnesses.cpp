@@ -37,9 +37,7 @@ void NodeWitnesses::start_query(const Group& group, Query& query) {
   query.deadline = state_.get_time() + kNodeSilenceThreshold;
   for (const auto& [id, volume] : group.volumes) {
     for (Node* node : list_holders(*volume)) {
-      if (node->is_unresponsive || !node->answers_commit_queries ||
-          !query.awaited_nodes.insert(node->id).second)
-        continue;
+      if (node->is_unresponsive || !query.awaited_nodes.insert(node->id).second) continue;
       for (const pb::Replica& replica : group.get_active().replicas()) {
         pb::ObservedCommit& commit = *node->requests.add_commit_queries();
         commit.set_group_id(to_integer(group.get_id()));

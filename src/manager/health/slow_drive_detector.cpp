@@ -205,7 +205,7 @@ void SlowDriveDetector::check_reachability(const DriveList& suspects) {
   }
 }
 
-// For nodes of release 1.0.0, which measure nothing, and for drives that is_drive_busy() exempts.
+// For drives that no node measures, and for those that is_drive_busy() exempts.
 void SlowDriveDetector::check_commit_latencies() {
   DriveList drives;
   for (auto& [uuid, drive] : state_.drives) {

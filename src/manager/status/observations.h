@@ -14,7 +14,7 @@ constexpr Duration kNodeDownTime = 5s;
 constexpr Duration kIoFailureLifetime = 60s;
 
 struct ObservedLinkFailure {
-  std::string error_message;  // Empty from release 1.0.0.
+  std::string error_message;
   TimePoint time;
 };
 

@@ -58,7 +58,6 @@ class AttachmentRegistry {
   bool have_targets_answered(const Volume& volume, TimePoint query_time);
   void update_abandoned_attachments();
   void mark_unused_attachments();
-  void end_outdated_preemptions();
 
   ClusterState& state_;
   FailureDetector& detector_;
@@ -76,7 +75,6 @@ class AttachmentRegistry {
   // history (metadata/history_id.h), whose targets would then admit the IO of a client of the first.
   // For the exclusive attachments that have no session and may be unused: when a replica last reported that.
   std::map<AttachmentId, TimePoint> unused_report_times_;
-  bool has_checked_preemptions_ = false;
   uint64_t id_gap_ = 0;
   bool are_most_nodes_silent_ = false;
 };

@@ -11,9 +11,6 @@ namespace {
 constexpr size_t kMaxHostIdBytes = 16;
 // An attachment that has lost this many keys may have had any.
 constexpr int kMaxRemovedKeyCount = 8;
-// The last of a preempted attachment's reservation_keys. A manager of an earlier release keeps is_preempted
-// at a registration, but appends the key of that command.
-constexpr uint64_t kPreemptionMarker = 0;
 
 bool is_all_registrants_type(pb::ReservationType type) {
   return type == pb::RESERVATION_TYPE_WRITE_EXCLUSIVE_ALL_REGISTRANTS ||
@@ -223,22 +220,6 @@ bool is_registration(const pb::ReservationRequest& request) {
          request.action() == pb::RESERVATION_ACTION_REPLACE;
 }
 
-void set_preempted(pb::AttachmentRecord& attachment, bool is_preempted) {
-  attachment.set_is_preempted(is_preempted);
-  auto& keys = *attachment.mutable_reservation_keys();
-  keys.erase(std::ranges::remove(keys, kPreemptionMarker).begin(), keys.end());
-  if (is_preempted) keys.Add(kPreemptionMarker);
-}
-
-bool has_registered_since_preemption(const pb::Reservation& reservation,
-                                     const pb::AttachmentRecord& attachment) {
-  const auto& keys = attachment.reservation_keys();
-  return attachment.is_preempted() && std::ranges::count(keys, kPreemptionMarker) > 0 &&
-         *keys.rbegin() != kPreemptionMarker &&
-         find_registrant(reservation.registrants(), attachment.node_name()) !=
-             reservation.registrants().end();
-}
-
 Status apply_reservation_request(const std::string& node_name, const pb::ReservationRequest& request,
                                  pb::VolumeState& state) {
   ReservationCommand command(node_name, request, *state.mutable_reservation());
@@ -248,7 +229,7 @@ Status apply_reservation_request(const std::string& node_name, const pb::Reserva
     update_access(state.reservation(), attachment);
     if (command.is_preempted(attachment.node_name())) {
       attachment.set_access_generation(generation + 1);
-      set_preempted(attachment, true);
+      attachment.set_is_preempted(true);
     }
     if (!command.is_removed(attachment.node_name())) continue;
     const uint64_t key = command.get_removed_key(attachment.node_name());
@@ -281,7 +262,7 @@ pb::AttachmentRecord extract_resumed_fields(const pb::AttachmentRecord& attachme
   fields.set_access_generation(attachment.access_generation());
   *fields.mutable_removed_registration_keys() = attachment.removed_registration_keys();
   fields.set_original_attachment_id(get_original_id(attachment));
-  set_preempted(fields, attachment.is_preempted());
+  fields.set_is_preempted(attachment.is_preempted());
   return fields;
 }
 

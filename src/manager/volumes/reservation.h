@@ -15,11 +15,6 @@ constexpr int kMaxRegistrantCount = 1024;
 bool is_preemption(const pb::ReservationRequest& request);
 bool is_registration(const pb::ReservationRequest& request);
 
-void set_preempted(pb::AttachmentRecord& attachment, bool is_preempted);
-// True only after a manager of an earlier release has led.
-bool has_registered_since_preemption(const pb::Reservation& reservation,
-                                     const pb::AttachmentRecord& attachment);
-
 // Applies the request of `node_name` to the reservation and to the access of each attachment. Fails with
 // kReservationConflict or kInvalidArgument, and then changes nothing.
 Status apply_reservation_request(const std::string& node_name, const pb::ReservationRequest& request,

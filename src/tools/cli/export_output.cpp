@@ -8,18 +8,12 @@
 namespace twinblock {
 namespace {
 
-// A daemon of release 1.0.0 sends no name.
-const std::string& get_nbd_export_name(const pb::ExportDescription& description) {
-  const bool is_missing = description.nbd_export_name().empty() && !description.nbd_socket_path().empty();
-  return is_missing ? description.volume_name() : description.nbd_export_name();
-}
-
 // One line for each front end: what an application opens, or the command that creates the device.
 std::vector<std::string> format_endpoints(const pb::ExportDescription& description) {
   std::vector<std::string> endpoints;
   if (!description.device_path().empty()) endpoints.push_back(description.device_path());
   if (!description.nbd_socket_path().empty()) {
-    endpoints.push_back(fmt::format("nbd+unix:///{}?socket={}", get_nbd_export_name(description),
+    endpoints.push_back(fmt::format("nbd+unix:///{}?socket={}", description.nbd_export_name(),
                                     description.nbd_socket_path()));
   }
   if (const Result<HostAndPort> address = parse_address(description.nvme_address()); address.is_ok()) {
@@ -44,7 +38,7 @@ nlohmann::ordered_json to_json(const pb::ExportDescription& description) {
       {"failure", description.failure()},
       {"device", description.device_path()},
       {"nbd_socket", description.nbd_socket_path()},
-      {"nbd_export", get_nbd_export_name(description)},
+      {"nbd_export", description.nbd_export_name()},
       {"nvme_address", description.nvme_address()},
       {"subsystem_nqn", description.subsystem_nqn()},
       {"host_nqn", description.host_nqn()}};

@@ -53,8 +53,7 @@ class StubTarget final : private ManagerConnection::Handler {
   std::string address = name + ":1";
   std::string rack;
   std::vector<StubDrive> drives;
-  // The bytes in each in_sync replica, by group id. Without it, drives report only a total, as in
-  // release 1.0.0.
+  // The bytes in each in_sync replica, by group id. Without it, drives report only a total.
   const std::map<uint32_t, uint64_t>* group_bytes = nullptr;
   std::map<uint64_t, pb::VolumeState> volumes;
   uint64_t metadata_revision = 0;
