@@ -193,19 +193,6 @@ TEST(Library, OneConditionalPreemptionSucceeds) {
   EXPECT_EQ(try_attach(owner, request), TWINBLOCK_NOT_FOUND);
 }
 
-// Expects a cluster of release 1.0.0.
-TEST(Library, RefusesRequestsThatTheManagerLacks) {
-  Node node({.node_name = "node-1"});
-  Volume volume(node, "data");
-  Node unconnected_node({.node_name = "node-2", .threading = TWINBLOCK_THREADING_CALLER});
-  for (Node* sender : {&node, &unconnected_node})
-    EXPECT_EQ(try_attach(*sender, make_conditional_preemption(volume.get_attachment_id() + 1)),
-              TWINBLOCK_UNSUPPORTED_VERSION);
-  EXPECT_EQ(twinblock_list_volume_attachments(node.get_handle(), "data", 0, append_attachment, nullptr),
-            TWINBLOCK_UNSUPPORTED_VERSION);
-  EXPECT_EQ(volume.write(0, Bytes(kBlock)), TWINBLOCK_OK);
-}
-
 TEST(Library, PassesMessagesToTheLogCallback) {
   struct LogState {
     Node node{{.threading = TWINBLOCK_THREADING_CALLER}};

@@ -3,10 +3,7 @@
 import os
 import shutil
 
-from harness.machine import TWINBLOCK
-from harness.releases import RELEASE_DIRECTORIES
-
-PREVIOUS_BINARY_DIRECTORY = RELEASE_DIRECTORIES["1.0.0"]
+from harness.machine import TWINBLOCK, wait_until
 
 
 def install_binary(cluster, binary_path):
@@ -14,6 +11,25 @@ def install_binary(cluster, binary_path):
     cluster.binary_path = cluster.work_directory / "twinblock"
     cluster.binary_path.unlink(missing_ok=True)
     shutil.copy(binary_path, cluster.binary_path)
+
+
+def restart_processes(cluster, binary_path, *process_ids):
+    """Kills the processes that run, and starts all of them from `binary_path`."""
+    cluster.kill(*filter(cluster.is_running, process_ids))
+    cluster.binary_path = binary_path
+    for process_id in process_ids:
+        cluster.start(only=process_id)
+    cluster.binary_path = TWINBLOCK
+
+
+def spawn_process(cluster, binary_path, process_id):
+    """Starts a manager or a target, and does not wait until it has joined the cluster."""
+    role, config_path = process_id.split("-")[0], cluster.directory / process_id / "config.toml"
+    return cluster.spawn(process_id, [binary_path, role, "run", "--config", config_path])
+
+
+def wait_for_highest_feature_level(cluster):
+    wait_until(lambda: cluster.get_status()["feature_level"] == 3, "feature level 3")
 
 
 def is_upgraded(pid):

@@ -7,7 +7,7 @@ import pytest
 
 from frontend_support import connect_nbd
 from harness.machine import wait_until
-from harness.releases import RELEASE_DIRECTORIES
+from harness.releases import PREVIOUS_TWINBLOCK, needs_previous_release
 
 
 def test_restart_beside_a_failed_nbd_device_keeps_the_others_working(cluster, node):
@@ -52,10 +52,10 @@ def test_pending_resize_of_one_device_does_not_delay_the_detach_of_another(clust
 
 
 @pytest.mark.extended
-@pytest.mark.skipif(not RELEASE_DIRECTORIES["1.0.0"].exists(), reason="needs scripts/build-previous-release")
+@needs_previous_release
 def test_upgrade_keeps_a_shared_ublk_device_whose_volume_was_once_reserved(cluster, start_nodes):
     node, other = start_nodes(2)
-    shutil.copy(RELEASE_DIRECTORIES["1.0.0"] / "twinblock", node.exchange_directory / "previous")
+    shutil.copy(PREVIOUS_TWINBLOCK, node.exchange_directory / "previous")
     node.run_script(
         """
         kill $(cat daemon.pid)

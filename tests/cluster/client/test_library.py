@@ -7,7 +7,6 @@ import pytest
 
 from harness.machine import BINARY_DIRECTORY, REPOSITORY_DIRECTORY
 from library_support import run_program, run_scenario
-from upgrade_support import PREVIOUS_BINARY_DIRECTORY
 
 SANITIZED_SCENARIOS = [
     "AcceptsStructuresOfLaterReleases",
@@ -60,23 +59,17 @@ def test_scenario(cluster, scenario):
     run_scenario(cluster, scenario)
 
 
-@pytest.mark.skipif(not PREVIOUS_BINARY_DIRECTORY.exists(), reason="needs scripts/build-previous-release")
-def test_previous_manager_gets_no_conditional_preemption(stopped_cluster):
-    stopped_cluster.binary_path = PREVIOUS_BINARY_DIRECTORY / "twinblock"
-    stopped_cluster.start()
-    run_scenario(stopped_cluster, "RefusesRequestsThatTheManagerLacks")
-
-
 @pytest.mark.sanitizer
 def test_program_with_first_header_runs_unchanged(cluster):
     cluster.create_volume("data", size="1M")
     assert run_program(cluster, "abi_program_1_0_0") == "header 1.0.0\n"
 
 
-def test_program_with_current_header_gets_the_version(cluster):
+@pytest.mark.parametrize("program_name", ["abi_program_1_1_0", "abi_program_current"])
+def test_program_with_a_later_header_gets_the_version(cluster, program_name):
     cluster.create_volume("data", size="1M")
     version = cluster.run("--version").stdout.split()[-1]
-    assert run_program(cluster, "abi_program_current") == f"library {version}\n"
+    assert run_program(cluster, program_name) == f"library {version}\n"
 
 
 def test_example_appends_to_shared_log(cluster):

@@ -102,7 +102,7 @@ def test_library_sets_the_sector_size(cluster):
 
 
 def test_program_with_the_header_of_the_previous_release_gets_the_default(cluster):
-    run_program(cluster, "abi_program_1_1_0", cluster.directory / "client.toml")
+    run_program(cluster, "abi_create_volume", cluster.directory / "client.toml")
     assert get_sector_size(cluster, "data") == 4096
 
 

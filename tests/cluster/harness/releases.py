@@ -10,17 +10,25 @@ RELEASE_DIRECTORIES = {
     "1.1.0": REPOSITORY_DIRECTORY / "build/releases/1.1.0/build/bin",
 }
 
-# Runs a test with each `release_directory`.
-all_releases = pytest.mark.parametrize(
-    "release_directory",
-    [
-        pytest.param(
-            directory,
-            id=name,
-            marks=pytest.mark.skipif(not directory.exists(), reason="needs scripts/build-previous-release"),
-        )
-        for name, directory in RELEASE_DIRECTORIES.items()
-    ],
+
+def parametrize_releases(names):
+    """Returns a mark that runs a test with each `release_directory`."""
+    parameters = []
+    for name in names:
+        directory = RELEASE_DIRECTORIES[name]
+        mark = pytest.mark.skipif(not directory.exists(), reason="needs scripts/build-previous-release")
+        parameters.append(pytest.param(directory, id=name, marks=mark))
+    return pytest.mark.parametrize("release_directory", parameters)
+
+
+all_releases = parametrize_releases(RELEASE_DIRECTORIES)
+# Their data opens, but their processes cannot run in one cluster with this release.
+unsupported_releases = parametrize_releases(["1.0.0", "7ba0b0d"])
+
+# The only release from which a running cluster can upgrade.
+PREVIOUS_TWINBLOCK = RELEASE_DIRECTORIES["1.1.0"] / "twinblock"
+needs_previous_release = pytest.mark.skipif(
+    not PREVIOUS_TWINBLOCK.exists(), reason="needs scripts/build-previous-release"
 )
 
 # The only release from which a running cluster can upgrade.

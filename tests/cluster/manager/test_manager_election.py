@@ -4,11 +4,9 @@ import socket
 import struct
 import tomllib
 
-import pytest
-
 from frontend_support import connect_nbd
 from harness.machine import TWINBLOCK, wait_until
-from harness.releases import RELEASE_DIRECTORIES
+from harness.releases import PREVIOUS_TWINBLOCK, needs_previous_release
 from operations_support import ApiClient, assert_refused, create_tls_context, issue_credential
 from recovery_support import make_block
 
@@ -34,13 +32,13 @@ def test_leader_whose_commits_fail_yields_to_a_standby(start_cluster):
     assert cluster.get_leader() != leader_id
 
 
-@pytest.mark.skipif(not RELEASE_DIRECTORIES["1.0.0"].exists(), reason="needs scripts/build-previous-release")
+@needs_previous_release
 def test_standby_takes_the_election_from_a_release_that_refuses_the_metadata(start_cluster):
     cluster = start_cluster(managers=3, targets=2)
     cluster.create_volume("before")
     cluster.kill(*cluster.list_process_ids("manager"))
-    outdated_manager = spawn_manager(cluster, "manager-1", RELEASE_DIRECTORIES["1.0.0"] / "twinblock")
-    wait_until(lambda: "format version 2" in outdated_manager.stderr_path.read_text(), "the failed term")
+    outdated_manager = spawn_manager(cluster, "manager-1", PREVIOUS_TWINBLOCK)
+    wait_until(lambda: "format version 3" in outdated_manager.stderr_path.read_text(), "the failed term")
     spawn_manager(cluster, "manager-2")
     cluster.create_volume("after", cluster=cluster.directory / "client.toml")
 
@@ -75,7 +73,7 @@ def test_revoked_credential_ends_no_term(cluster):
     credential_path = issue_credential(cluster, "target", "retired")
     cluster.run("credential", "revoke", "target:retired")
     (address,) = tomllib.loads((cluster.directory / "client.toml").read_text())["managers"]
-    hello = bytes([0x1A, 4, 0x08, 1, 0x10, 100])  # Hello with protocol_version 1 and highest_term 100.
+    hello = bytes([0x1A, 4, 0x08, 2, 0x10, 100])  # Hello with protocol_version 2 and highest_term 100.
     connection = socket.create_connection(tuple(address.split(":")))
     with create_tls_context(cluster, credential_path).wrap_socket(connection) as stream:
         stream.sendall(b"E")  # Keeps the encryption.

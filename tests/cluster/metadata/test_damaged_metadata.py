@@ -7,7 +7,7 @@ import sqlite3
 import pytest
 
 from harness.machine import TWINBLOCK, wait_until
-from harness.releases import RELEASE_DIRECTORIES, all_releases
+from harness.releases import all_releases
 from maintenance_support import get_config_path, terminate_targets
 from metadata_support import (
     back_up_manager,
@@ -17,7 +17,7 @@ from metadata_support import (
     wait_for_running_targets,
     wait_for_status_text,
 )
-from operations_support import assert_refused, edit_config
+from operations_support import edit_config
 from recovery_support import MIB, check_volume, erase_metadata, fill_volume, recover_with_all_targets
 
 
@@ -67,9 +67,9 @@ def test_records_of_an_earlier_release_get_checksums(stopped_cluster, release_di
     cluster.binary_path = release_directory / "twinblock"
     cluster.start()
     cluster.create_volume("data", "64M")
-    cluster.kill("manager-1")
+    cluster.kill(*cluster.list_process_ids())
     cluster.binary_path = TWINBLOCK
-    cluster.start(only="manager-1")
+    cluster.start()
     cluster.create_volume("other", "1M")
     cluster.kill("manager-1")
     change_record(cluster, b"volume/1", flip_group_id_bit)
@@ -185,42 +185,6 @@ def test_forced_recovery_on_a_backup_restores_no_removed_target_whose_drive_is_a
     wait_for_running_targets(cluster, 3)
     targets = cluster.run_json("cluster", "status", check=False)["targets"]
     assert "target-4" not in [target["id"] for target in targets]
-
-
-@pytest.mark.skipif(not RELEASE_DIRECTORIES["1.0.0"].exists(), reason="needs scripts/build-previous-release")
-@pytest.mark.parametrize("has_volume", [True, False])
-def test_target_of_the_first_release_does_not_lower_the_feature_level_in_a_recovery(
-    stopped_cluster, has_volume
-):
-    cluster, previous_binary_path = stopped_cluster, RELEASE_DIRECTORIES["1.0.0"] / "twinblock"
-    cluster.binary_path = previous_binary_path
-    cluster.start(targets=2)
-    if has_volume:
-        cluster.create_volume("data", "1M")
-    cluster.start(targets=3)
-    wait_for_running_targets(cluster, 3)
-    cluster.run("credential", "revoke", 12344)  # Its commit follows that of the new target.
-    cluster.kill(*cluster.list_process_ids())
-    cluster.binary_path = TWINBLOCK
-    start_processes(cluster, "manager-1", "target-1", "target-2")
-    cluster.wait_until_healthy()
-    # With the client file, the command keeps the target's directory.
-    cluster.run("target", "remove", "target-3", cluster=cluster.directory / "client.toml")
-    wait_until(lambda: cluster.get_status()["feature_level"] == 2, "feature level 2")
-    cluster.run("credential", "revoke", 12345)  # Waits until the targets have stored the level.
-    cluster.kill("manager-1")
-    erase_metadata(cluster)
-    config_path = cluster.directory / "target-3/config.toml"
-    outdated_target = cluster.spawn(
-        "target", [previous_binary_path, "target", "run", "--config", config_path]
-    )
-    cluster.start(only="manager-1")
-    wait_for_running_targets(cluster, 3)
-    result = cluster.run("cluster", "recover-metadata", check=False)
-    assert_refused(result, "the release of target-3 lacks")
-    outdated_target.kill()
-    recover_after_refusal(cluster)
-    assert cluster.get_status()["feature_level"] == 2
 
 
 def test_recovery_awaits_no_removed_target_after_a_forced_recovery_with_an_empty_group(start_cluster):

@@ -7,7 +7,7 @@ import nbd
 import pytest
 
 from harness.machine import TWINBLOCK, wait_until
-from harness.releases import RELEASE_DIRECTORIES
+from harness.releases import PREVIOUS_TWINBLOCK, needs_previous_release
 from operations_support import assert_refused
 from recovery_support import BLOCK_SIZE, MIB, corrupt_pattern, fill_volume, make_block, open_volume
 
@@ -26,10 +26,10 @@ def test_concurrent_relative_resizes_all_add_up(cluster):
     assert exit_statuses == {0}
 
 
-@pytest.mark.skipif(not RELEASE_DIRECTORIES["1.0.0"].exists(), reason="needs scripts/build-previous-release")
-def test_rolling_restart_notices_whether_a_manager_without_a_process_id_restarts(stopped_cluster):
+@needs_previous_release
+def test_rolling_restart_notices_whether_a_manager_of_the_previous_release_restarts(stopped_cluster):
     cluster = stopped_cluster
-    cluster.binary_path = old_program = RELEASE_DIRECTORIES["1.0.0"] / "twinblock"
+    cluster.binary_path = old_program = PREVIOUS_TWINBLOCK
     cluster.start(targets=3)
     cluster.binary_path = TWINBLOCK
     result = cluster.run("cluster", "restart", exec="true", timeout=2, check=False)

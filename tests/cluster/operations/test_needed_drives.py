@@ -6,7 +6,7 @@ import pytest
 
 from drive_support import find_offset, flip_bit
 from harness.machine import TWINBLOCK, wait_until
-from harness.releases import all_releases
+from harness.releases import PREVIOUS_TWINBLOCK, needs_previous_release
 from maintenance_support import (
     VOLUME_BYTES,
     block_copies,
@@ -200,10 +200,10 @@ def test_drain_of_an_unused_target_ends_during_an_outage_with_verified_metadata(
     assert "is drained" in cluster.run("target", "drain", unused_id, timeout=60).stdout
 
 
-@all_releases
-def test_drive_is_looked_up_during_an_outage_under_an_earlier_release(stopped_cluster, release_directory):
+@needs_previous_release
+def test_drive_is_looked_up_during_an_outage_under_an_earlier_release(stopped_cluster):
     cluster = stopped_cluster
-    cluster.binary_path = release_directory / "twinblock"
+    cluster.binary_path = PREVIOUS_TWINBLOCK
     cluster.start(targets=5, groups_per_volume=1, drive_size="256M")
     replica_ids = cluster.get_replica_targets(cluster.create_volume("data", VOLUME_BYTES))
     cluster.binary_path = TWINBLOCK

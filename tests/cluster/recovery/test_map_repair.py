@@ -5,7 +5,7 @@ import pytest
 from drive_support import flip_bit, get_map_page_offset, read_block
 from frontend_support import connect_nbd, run_program
 from harness.machine import TWINBLOCK, wait_until
-from harness.releases import RELEASE_DIRECTORIES
+from harness.releases import PREVIOUS_TWINBLOCK, needs_previous_release
 from maintenance_support import (
     VOLUME_BYTES,
     block_copies,
@@ -144,11 +144,9 @@ def test_digest_of_a_restored_page_proves_nothing(start_cluster):
     assert read_block(connect_nbd(cluster.serve("data", mode="read-only").get_uri()), 0) is None
 
 
-@pytest.mark.skipif(
-    not RELEASE_DIRECTORIES["7ba0b0d"].exists(), reason="needs scripts/build-previous-release"
-)
+@needs_previous_release
 def test_group_on_targets_of_an_earlier_release_serves_beside_a_lost_page(start_cluster, stopped_cluster):
-    previous_binary_path = stopped_cluster.binary_path = RELEASE_DIRECTORIES["7ba0b0d"] / "twinblock"
+    stopped_cluster.binary_path = PREVIOUS_TWINBLOCK
     cluster, (first_id, second_id) = start_with_stored_maps(start_cluster, targets=2)
     cluster.kill("manager-1")
     cluster.binary_path = TWINBLOCK
@@ -157,7 +155,7 @@ def test_group_on_targets_of_an_earlier_release_serves_beside_a_lost_page(start_
     cluster.run("target", "stop", first_id)
     damage_map_page(cluster, first_id, 0)
     damage_map_page(cluster, second_id, 0)
-    cluster.binary_path = previous_binary_path
+    cluster.binary_path = PREVIOUS_TWINBLOCK
     start_targets(cluster, first_id)
     cluster.wait_until_healthy()
     check_that_only_the_page_is_lost(cluster)

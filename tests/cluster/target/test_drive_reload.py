@@ -12,7 +12,7 @@ from drive_support import list_drive_states
 from harness.history import History
 from harness.known_issue import expect_defect, known_issue
 from harness.machine import TWINBLOCK, wait_until
-from harness.releases import all_releases
+from harness.releases import PREVIOUS_TWINBLOCK, needs_previous_release
 from operations_support import edit_config
 
 TARGET = "target-1"
@@ -152,12 +152,10 @@ def test_reload_keeps_a_drive_whose_path_became_a_link(start_cluster):
         assert drive_states == ["up", "up"]
 
 
-@all_releases
-def test_replacement_restarts_a_target_of_an_earlier_release_under_an_upgraded_manager(
-    stopped_cluster, release_directory
-):
+@needs_previous_release
+def test_replacement_restarts_a_target_of_an_earlier_release_under_an_upgraded_manager(stopped_cluster):
     cluster = stopped_cluster
-    cluster.binary_path = release_directory / "twinblock"
+    cluster.binary_path = PREVIOUS_TWINBLOCK
     cluster.start(targets=3, drive_size="256M")
     cluster.kill("manager-1")
     cluster.binary_path = TWINBLOCK

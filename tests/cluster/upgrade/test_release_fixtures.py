@@ -1,8 +1,8 @@
 """Drives and metadata from each released format must open, whole, in this version.
 
 An archive in tests/fixtures is a local cluster directory, with a certificate authority made for it alone.
-Add one for a new format with TWINBLOCK_NEW_FIXTURE=tests/fixtures/VERSION.tar.xz. Never replace an archive,
-and never change WRITES.
+Add one for a new format by running test_current_format_opens with
+TWINBLOCK_NEW_FIXTURE=tests/fixtures/VERSION.tar.xz. Never replace a released archive or change WRITES.
 """
 
 import os
@@ -14,6 +14,7 @@ import pytest
 
 from harness.machine import REPOSITORY_DIRECTORY, TWINBLOCK, wait_until
 from harness.releases import all_releases
+from upgrade_support import wait_for_highest_feature_level
 
 BLOCK_SIZE = 4096
 MIB = 1 << 20
@@ -43,7 +44,8 @@ def connect(server, volume_name):
     return handle
 
 
-def create_fixture(cluster, archive_path=None):
+def write_content(cluster):
+    """Returns the process that has the volumes attached."""
     cluster.start(targets=3, drive_size="32M")
     cluster.create_volume("plain", VOLUME_SIZES["plain"])
     cluster.create_volume("resized", MIB, copies=3)
@@ -56,10 +58,14 @@ def create_fixture(cluster, archive_path=None):
         else:
             handles[name].pwrite(make_content(offset, size, generation), offset)
             time.sleep(0.2 if size > MIB else 0)
+    return server
+
+
+def create_fixture(cluster):
+    server = write_content(cluster)
     cluster.kill(*cluster.list_process_ids())
     server.kill()
-    if archive_path is None:
-        return
+    archive_path = os.environ.get("TWINBLOCK_NEW_FIXTURE", cluster.work_directory / "fixture.tar.xz")
     options = ["--sparse", "--exclude=log", "--exclude=pid", "--exclude=audit.log", "--numeric-owner"]
     subprocess.run(["tar", "-C", cluster.directory, *options, "-cJf", archive_path, "."], check=True)
 
@@ -67,6 +73,7 @@ def create_fixture(cluster, archive_path=None):
 def check_content(cluster):
     cluster.start()
     cluster.wait_until_healthy()
+    wait_for_highest_feature_level(cluster)
     assert [attachment["node"] for attachment in cluster.show_volume("plain")["attachments"]] == ["writer"]
     expected = {name: bytearray(size) for name, size in VOLUME_SIZES.items()}
     for name, offset, size, generation in WRITES:
@@ -81,10 +88,18 @@ def check_content(cluster):
         assert handle.pread(BLOCK_SIZE, 0) == b"x" * BLOCK_SIZE
 
 
-def test_current_format_opens(stopped_cluster, work_directory):
-    create_fixture(
-        stopped_cluster, os.environ.get("TWINBLOCK_NEW_FIXTURE", work_directory / "fixture.tar.xz")
-    )
+def test_current_format_opens(stopped_cluster):
+    create_fixture(stopped_cluster)
+    check_content(stopped_cluster)
+
+
+@all_releases
+def test_stopped_cluster_of_release_opens_without_a_command(stopped_cluster, release_directory):
+    stopped_cluster.binary_path = release_directory / "twinblock"
+    server = write_content(stopped_cluster)
+    server.kill()
+    stopped_cluster.run("cluster", "down", stopped_cluster.directory)
+    stopped_cluster.binary_path = TWINBLOCK
     check_content(stopped_cluster)
 
 

@@ -1,13 +1,14 @@
-"""The rolling upgrade of docs/operations/operations.md, from each earlier release and under verified load."""
-
+"""The rolling upgrade of docs/operations/operations.md, from release 1.1.0 and under verified load."""
 
 import pytest
 
 from frontend_support import Daemon, make_fio_command, run_program
 from harness.history import History
 from harness.machine import BINARY_DIRECTORY, TWINBLOCK, wait_until
-from harness.releases import all_releases
-from upgrade_support import install_binary, is_upgraded
+from harness.releases import PREVIOUS_TWINBLOCK, needs_previous_release
+from upgrade_support import install_binary, is_upgraded, restart_processes, wait_for_highest_feature_level
+
+pytestmark = [needs_previous_release, pytest.mark.slow]
 
 
 def start_recorders(cluster, name):
@@ -19,21 +20,26 @@ def start_recorders(cluster, name):
     ]
 
 
-def append_with_previous_example(cluster, release_directory, message):
+def check_loads(loads):
+    for _, recorder in loads:
+        recorder.stop_without_errors()
+    for history in dict(loads):
+        history.check()
+
+
+def append_with_previous_example(cluster, message):
     """Runs a program that was built against the previous header on the current library."""
     library_setting = f"LD_LIBRARY_PATH={BINARY_DIRECTORY.parent / 'lib'}"
-    command = ["env", library_setting, release_directory / "shared_log", "log", "logger", message]
+    command = ["env", library_setting, PREVIOUS_TWINBLOCK.with_name("shared_log"), "log", "logger", message]
     process = cluster.spawn("example", command)
     assert process.wait() == 0, process.stderr_path.read_text()
     return process.stdout_path.read_text().splitlines()
 
 
-@pytest.mark.slow
 @pytest.mark.parametrize("manager_count", [1, 3])
-@all_releases
-def test_rolling_upgrade_fails_no_io(stopped_cluster, release_directory, manager_count):
+def test_rolling_upgrade_fails_no_io(stopped_cluster, manager_count):
     cluster = stopped_cluster
-    install_binary(cluster, release_directory / "twinblock")
+    install_binary(cluster, PREVIOUS_TWINBLOCK)
     cluster.start(managers=manager_count, targets=4, drive_size="128M")
     cluster.create_volume("log", "1M")
     daemon = Daemon(cluster)
@@ -52,7 +58,7 @@ def test_rolling_upgrade_fails_no_io(stopped_cluster, release_directory, manager
     assert is_upgraded(daemon.process.pid)
     shared_history = loads[1][0]
     loads += [*start_recorders(cluster, "new"), (shared_history, shared_history.start_recorder("mixed"))]
-    append_with_previous_example(cluster, release_directory, "before")
+    append_with_previous_example(cluster, "before")
     # A crash upgrades one target before any manager.
     cluster.kill("target-2")
     cluster.start()
@@ -60,9 +66,9 @@ def test_rolling_upgrade_fails_no_io(stopped_cluster, release_directory, manager
     cluster.run("cluster", "restart")
     process_ids = cluster.list_process_ids("target") + cluster.list_process_ids("manager")
     assert all(is_upgraded(cluster.get_pid(process_id)) for process_id in process_ids)
-    wait_until(lambda: cluster.get_status()["feature_level"] == 2, "feature level 2")
+    wait_for_highest_feature_level(cluster)
     version = cluster.run("--version").stdout.split()[-1]
-    assert version != "1.0.0"
+    assert version != "1.1.0"
     assert {target["version"] for target in cluster.get_status()["targets"]} == {version}
     cluster.kill("target-3")
     cluster.wait_until_removed("target-3", "aged")
@@ -72,13 +78,58 @@ def test_rolling_upgrade_fails_no_io(stopped_cluster, release_directory, manager
     fio.assert_running()
     fio.terminate()
     assert "err= 0" in fio.stdout_path.read_text()
-    for _, recorder in loads:
-        recorder.stop_without_errors()
-    for history in dict(loads):
-        history.check()
+    check_loads(loads)
     cluster.verify_volume("aged")
     run_program(*make_fio_command(aged_uri, "--size=64M", "--bs=16k", "--rw=read"))
-    assert append_with_previous_example(cluster, release_directory, "after") == [
+    assert append_with_previous_example(cluster, "after") == [
         "0 logger: before",
         "1 logger: after",
     ]
+
+
+def elect_leader(cluster, manager_id, binary_paths):
+    """Restarts the other managers, each from its entry in `binary_paths`."""
+    other_ids = [other_id for other_id in binary_paths if other_id != manager_id]
+    cluster.kill(*other_ids)
+    cluster.wait_until_healthy()
+    for other_id in other_ids:
+        restart_processes(cluster, binary_paths[other_id], other_id)
+    assert cluster.get_leader() == manager_id
+
+
+def test_failures_between_the_steps_of_an_upgrade_fail_no_io(stopped_cluster):
+    """A leader of each release removes and rejoins a target of each release, in turns."""
+    cluster = stopped_cluster
+    cluster.binary_path = PREVIOUS_TWINBLOCK
+    cluster.start(managers=3, targets=4, drive_size="128M")
+    loads = start_recorders(cluster, "old")
+    restart_processes(cluster, TWINBLOCK, "manager-1")
+    shared_history = loads[1][0]
+    loads += [*start_recorders(cluster, "new"), (shared_history, shared_history.start_recorder("mixed"))]
+    binary_paths = {"manager-1": TWINBLOCK, "manager-2": PREVIOUS_TWINBLOCK, "manager-3": PREVIOUS_TWINBLOCK}
+
+    def crash_target(target_id, binary_path):
+        cluster.kill(target_id)
+        for history in dict(loads):
+            cluster.wait_until_removed(target_id, history.volume_names[0])
+        loads[1][1].wait_for_writes()
+        restart_processes(cluster, binary_path, target_id)
+        wait_until(
+            lambda: cluster.get_target_status(target_id)["state"] == "up", f"the return of {target_id}"
+        )
+        cluster.wait_until_healthy()
+
+    for leader_id, upgraded_id, outdated_id in (
+        ("manager-1", "target-1", "target-3"),
+        ("manager-2", "target-2", "target-4"),
+        ("manager-1", "target-3", "target-4"),
+    ):
+        elect_leader(cluster, leader_id, binary_paths)
+        crash_target(upgraded_id, TWINBLOCK)
+        crash_target(outdated_id, PREVIOUS_TWINBLOCK)
+    crash_target("target-4", TWINBLOCK)
+    assert cluster.get_status()["feature_level"] == 2
+    restart_processes(cluster, TWINBLOCK, "manager-2", "manager-3")
+    wait_for_highest_feature_level(cluster)
+    crash_target("target-1", TWINBLOCK)
+    check_loads(loads)
