@@ -1,4 +1,4 @@
-/* Usage: abi_program_1_1_0 CLIENT_CONFIGURATION
+/* Usage: abi_create_volume CLIENT_CONFIGURATION
  * Creates the volume "data" with the header of release 1.1.0, whose definition is shorter than today's. */
 #include <stdio.h>
 #include <twinblock/twinblock.h>
