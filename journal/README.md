@@ -56,6 +56,7 @@ One file for each design decision, with its options, figures and failed attempts
 - [Cluster simulator](decisions/simulator.md)
 - [Slow targets and partial partitions](decisions/slow-targets.md)
 - [Space with overcommit](decisions/space.md)
+- [Live upgrades from the previous release only](decisions/supported-upgrades.md)
 - [Store layout](decisions/store-layout.md)
 - [Store write path and background work](decisions/store-write-path.md)
 - [Admission, gates and flow control in the target](decisions/target-admission.md)

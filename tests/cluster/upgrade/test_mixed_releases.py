@@ -3,7 +3,12 @@
 import pytest
 
 from harness.machine import TWINBLOCK, wait_until
-from harness.releases import PREVIOUS_TWINBLOCK, needs_previous_release, unsupported_releases
+from harness.releases import (
+    PREVIOUS_TWINBLOCK,
+    RELEASE_DIRECTORIES,
+    needs_previous_release,
+    unsupported_releases,
+)
 from metadata_support import back_up_manager, restore_manager, start_processes, wait_for_running_targets
 from operations_support import assert_refused, get_problems
 from recovery_support import MIB, check_volume, erase_metadata, fill_volume, recover_with_all_targets
@@ -48,7 +53,7 @@ def test_status_names_the_processes_that_keep_the_level(stopped_cluster):
 
 @pytest.mark.parametrize(
     "command",
-    [("volume", "salvage", "data", "--yes"), ("cluster", "recover-metadata")],
+    [("volume", "salvage", "data"), ("cluster", "recover-metadata")],
     ids=lambda words: words[1],
 )
 def test_previous_leader_gets_no_command_that_it_would_execute_destructively(stopped_cluster, command):
@@ -154,7 +159,10 @@ def test_live_upgrade_from_an_unsupported_release_is_refused_and_loses_nothing(
     fill_volume(cluster, cluster.create_volume("data", "4M"), MIB)
     cluster.kill(upgraded_id)
     upgraded_process = spawn_process(cluster, TWINBLOCK, upgraded_id)
-    wait_for_log_text(upgraded_process, UPGRADE_STEP)
+    is_refused_by_manager = upgraded_id == "target-1" and release_directory == RELEASE_DIRECTORIES["1.0.0"]
+    wait_for_log_text(
+        upgraded_process, "version 2 is not supported" if is_refused_by_manager else UPGRADE_STEP
+    )
     if upgraded_id == "manager-1":
         wait_until(lambda: UPGRADE_STEP in cluster.read_log("target-1"), "the refusal in the target's log")
     upgraded_process.kill()

@@ -182,7 +182,7 @@ TEST_F(AdministrationTest, RolesAreEnforcedAndAudited) {
       {client, "admin_request { get_status {} }"},
       {client, "admin_request { fence_node { volume_name: 'v' node_name: 'b' } }"},
       {client, "register_shard { address: 'a:1' }"},
-      {client, "register_node { node_name: 'b' }"},
+      {client, "register_node { node_name: 'b' accepts_repair_delegations: true }"},
       {client, "leadership { term: 9 }"},
       {target, "admin_request { delete_volume { name: 'v' } }"},
       {target,

@@ -13,8 +13,10 @@ TEST_F(ManagerFixture, EpochClaimOfAnExcludedNodeBlocksNoFailover) {
   StubNode& node = add_node("b");
   start_manager_process(0);
   ASSERT_TRUE(simulation.run_until([&] { return node.connection->is_connected(); }, 30s));
-  node.connection->send(parse_message<pb::ControlMessage>(fmt::format(
-      "register_node {{ node_name: 'b' groups {{ group_id: {} epoch: 1000000 }} }}", group.group_id())));
+  node.connection->send(parse_message<pb::ControlMessage>(
+      fmt::format("register_node {{ node_name: 'b' accepts_repair_delegations: true groups {{ group_id: {} "
+                  "epoch: 1000000 }} }}",
+                  group.group_id())));
   simulation.run_for(10s);
   EXPECT_GT(get_group().epoch(), group.epoch());
 }

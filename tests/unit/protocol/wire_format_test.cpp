@@ -70,9 +70,17 @@ TEST(WireFormatTest, ParsesTheReplyOfEachVersion) {
     ASSERT_TRUE(*parse_message(to_bytes(bytes), reply));
     EXPECT_EQ(reply.size_bytes, bytes.size());
     const bool has_sequences = exchange.version > 1;
-    EXPECT_THAT(reply.header, testing::FieldsAre(exchange.version, ErrorCode::kOk, kReplyRangeLock, 0,
-                                                 testing::_, 0, 0, 11, 22, 23, Token{24}, Token{25},
-                                                 has_sequences ? 26 : 0, has_sequences ? 27 : 0, 0, 0, 0));
+    const ReplyHeader expected{.protocol_version = exchange.version,
+                               .flags = kReplyRangeLock,
+                               .header_checksum = reply.header.header_checksum,
+                               .request_id = 11,
+                               .covered_block_count = 22,
+                               .grant_count = 23,
+                               .token = Token{24},
+                               .range_lock_token = Token{25},
+                               .commit_sequence = has_sequences ? 26U : 0,
+                               .opened_commit_sequence = has_sequences ? 27U : 0};
+    EXPECT_EQ(to_text(get_object_bytes(reply.header)), to_text(get_object_bytes(expected)));
   }
 }
 
