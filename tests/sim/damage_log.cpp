@@ -88,7 +88,8 @@ std::vector<BlockRange> DamageLog::list_blocks(GroupId group_id) {
 const std::string& DamageLog::get_drive_uuid(const Disk& disk) {
   std::string& drive_uuid = drive_uuids_[disk.shared_from_this()];
   // A target formats a drive again if zeroing has made it look blank.
-  if (drive_uuid.empty() || unidentified_disks_.contains(&disk)) {
+  if ((drive_uuid.empty() || unidentified_disks_.contains(&disk)) &&
+      std::exchange(uuid_change_counts_[&disk], disk.get_change_count()) != disk.get_change_count()) {
     if (std::string stored_uuid = read_drive_uuid(disk); !stored_uuid.empty()) {
       drive_uuid = std::move(stored_uuid);
       // A power loss can undo an interrupted formatting, and the next one assigns another UUID.
@@ -207,6 +208,7 @@ std::shared_ptr<Disk> DamageLog::damage_disk(DamageKind kind, Disk& disk,
   if (kind == DamageKind::kRestore || kind == DamageKind::kErasure)
     drive_uuids_.erase(disk.shared_from_this());
   unidentified_disks_.insert(&disk);
+  uuid_change_counts_.erase(&disk);
   record_damage(kind, *previous_disk, disk);
   return previous_disk;
 }
