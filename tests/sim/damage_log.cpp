@@ -25,6 +25,16 @@ std::vector<pb::StoredGroup> parse_groups(const MetadataContent& content) {
   return groups;
 }
 
+bool is_block_unchanged(const Disk& disk, const Disk& previous_disk, uint64_t offset_bytes) {
+  std::array<std::byte, kBlockSize> data{};
+  std::array<std::byte, kBlockSize> previous_data{};
+  disk.read_bytes(offset_bytes, data);
+  previous_disk.read_bytes(offset_bytes, previous_data);
+  const auto unreadable_offset = disk.get_unreadable_offsets().lower_bound(offset_bytes);
+  return data == previous_data &&
+         unreadable_offset == disk.get_unreadable_offsets().lower_bound(offset_bytes + kBlockSize);
+}
+
 }  // namespace
 
 void DamageLog::record_committed_epochs() {
@@ -166,6 +176,11 @@ void DamageLog::record_damage(DamageKind kind, const Disk& previous_disk, const 
   }
   for (const TargetNode& target : cluster_.targets) event.start_counts[&target] = target.get_start_count();
   const DriveImage& image = event.image = get_image(disk);
+  for (const auto& [block, offset_bytes] : event.previous_image.data_offsets) {
+    if ((kind == DamageKind::kCorruption || kind == DamageKind::kZeroing) && !image.can_open &&
+        !is_block_unchanged(disk, previous_disk, offset_bytes))
+      event.corrupted_blocks.insert(block);
+  }
   // A zeroed header can hide the unknown tail that an earlier fault has left.
   const bool hides_unknown_tail = kind == DamageKind::kZeroing && has_damage(event.drive_uuid) &&
                                   image.discarded_record_count < event.previous_image.discarded_record_count;
@@ -415,6 +430,12 @@ bool DamageLog::was_data_corrupted(const std::string& drive_uuid, const BlockRan
   return std::ranges::any_of(events_, [&](const Event& event) {
     return event.drive_uuid == drive_uuid && event.previous_image.is_intact(block) &&
            !event.image.is_intact(block) && event.image.find_version(block) == version;
+  });
+}
+
+bool DamageLog::was_data_corrupted_with_log(const std::string& drive_uuid, const BlockRange& block) const {
+  return std::ranges::any_of(events_, [&](const Event& event) {
+    return event.drive_uuid == drive_uuid && event.corrupted_blocks.contains(block);
   });
 }
 

@@ -57,6 +57,7 @@ class Inspection {
       if (!(co_await (*store)->read(block, ReadMode::kData, content)).is_ok()) co_return DriveImage();
       const BlockRun run = content.runs.empty() ? BlockRun{.flags = kRunZero} : content.runs.front();
       if (!run.has_flag(kRunSuspect)) image.runs.emplace(block, run);
+      if (run.has_data()) image.data_offsets.emplace(block, disk_->statistics.last_read_offset_bytes);
       if (run.has_flag(kRunTorn) && (co_await (*store)->read_previous_content(block, content)).is_ok() &&
           !content.runs.empty() && content.runs.front().has_flag(kRunSuspect))
         image.torn_suspect_blocks.insert(block);

@@ -15,6 +15,7 @@ struct DriveImage {
   std::map<BlockRange, BlockRun> runs;       // By single block. A block whose state is unknown is absent.
   std::set<BlockRange> torn_suspect_blocks;  // Their torn version hides suspect previous content.
   std::map<GroupId, Epoch> installed_epochs;
+  std::map<BlockRange, uint64_t> data_offsets;  // Of the blocks with intact data.
 
   // Empty if the metadata of `block` is unreadable.
   std::optional<Version> find_version(const BlockRange& block) const;

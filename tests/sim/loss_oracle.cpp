@@ -151,6 +151,17 @@ bool LossOracle::may_have_undetected_damage(const pb::GroupRecord& record, const
   return std::ranges::count_if(record.replicas(), is_damaged_member) >= record.copy_count();
 }
 
+// A replica whose store would not open again counts as missing, but serves until its target stops.
+void LossOracle::record_blocks_corrupted_with_log(const pb::GroupRecord& record) {
+  for (const BlockRange& block : damage_.list_blocks(GroupId{record.group_id()})) {
+    const auto lacks_block = [&](const pb::Replica& replica) {
+      return !is_in_sync(replica) || damage_.was_data_corrupted_with_log(replica.drive_uuid(), block);
+    };
+    if (!record.replicas().empty() && std::ranges::all_of(record.replicas(), lacks_block))
+      blocks_corrupted_with_log_.insert(block);
+  }
+}
+
 void LossOracle::inspect_group(const pb::GroupRecord& record) {
   const GroupId group_id{record.group_id()};
   if (record.phase() == pb::GROUP_PHASE_MERGING) {
@@ -177,7 +188,10 @@ void LossOracle::inspect_group(const pb::GroupRecord& record) {
     are_all_damaged &= is_damaged;
     disks.push_back(disk);
   }
-  if (disks.empty()) return record_group_loss(group_id);
+  if (disks.empty()) {
+    record_blocks_corrupted_with_log(record);
+    return record_group_loss(group_id);
+  }
   for (const BlockRange& block : damage_.list_blocks(group_id)) {
     // Corruption explains only the block that it hit.
     if (has_faultless_drive && !scenario_.has_small_drives && !damage_.was_corrupted(block)) continue;
@@ -248,7 +262,8 @@ bool LossOracle::may_fail_write(const history::Operation& operation, bool keeps_
     return true;
   return may_be_refused(operation, block->segment.group_id) ||
          (needs_block_content(operation) &&
-          (may_be_unreadable(*block) || may_await_repair(*block) || torn_blocks_.contains(*block)));
+          (may_be_unreadable(*block) || may_await_repair(*block) || torn_blocks_.contains(*block) ||
+           blocks_corrupted_with_log_.contains(*block)));
 }
 
 bool LossOracle::may_be_refused(const history::Operation& operation, GroupId group_id) const {
@@ -319,7 +334,7 @@ bool LossOracle::may_need_salvage(GroupId group_id) {
   // The sources of a salvage are listed as in_sync, but only all of them together have every block.
   if (record.is_automatic_salvage())
     return (!std::ranges::all_of(replicas, std::bind_front(&LossOracle::can_merge, this, group_id)) ||
-            have_sources_lost_block(record)) &&
+            have_sources_lost_block(record) || has_unprovable_block(group_id)) &&
            !can_former_replica_salvage(group_id);
   return !replicas.empty() && std::ranges::all_of(replicas, [&](const pb::Replica& replica) {
     return !is_in_sync(replica) || !can_merge(group_id, replica);
@@ -415,10 +430,9 @@ bool LossOracle::may_have_unverified_metadata() const {
       has_intact_target_lost_power |= damage_.has_lost_power(target);
     }
   }
-  // A reboot of the failed targets alone explains the wait only if the others are no majority.
-  return (failed_count > 0 && has_intact_target_lost_power) ||
-         (2 * failed_count >= get_min_voter_count() &&
-          std::ranges::any_of(cluster_.targets, std::bind_front(&DamageLog::has_lost_power, &damage_)));
+  // M2: a target that has restarted without a drive may lack its vote, with or without a reboot. The failed
+  // targets alone explain the wait only if the others are no majority.
+  return (failed_count > 0 && has_intact_target_lost_power) || 2 * failed_count >= get_min_voter_count();
 }
 
 bool LossOracle::may_have_unverified_proposal() const {

@@ -46,7 +46,7 @@ class LossOracle {
   bool may_need_salvage(GroupId group_id);
   // At least half of the voters have lost their drives.
   bool may_lack_majority() const;
-  // One target has lost its drives, and another has lost power.
+  // One target has lost a drive and another has lost power, or half of the voters have lost a drive.
   bool may_have_unverified_metadata() const;
   // The same, but any restart of the other target counts.
   bool may_have_unverified_proposal() const;
@@ -103,11 +103,13 @@ class LossOracle {
   bool may_have_omitted_blocks(GroupId group_id, const pb::Replica& replica) const;
   bool can_merge(GroupId group_id, const pb::Replica& replica);
   bool can_former_replica_salvage(GroupId group_id);
+  bool has_unprovable_block(GroupId group_id);
   bool have_sources_lost_block(const pb::GroupRecord& record);
   std::set<std::string> find_settled_copies(const BlockRange& block, Version version);
   bool is_overwritten(const BlockRange& block, Version version, const std::string& drive_uuid);
   void record_repaired_blocks(const pb::GroupRecord& record);
   bool may_have_undetected_damage(const pb::GroupRecord& record, const BlockRange& block, Version version);
+  void record_blocks_corrupted_with_log(const pb::GroupRecord& record);
   void inspect_group(const pb::GroupRecord& record);
 
   RunContext& context_;
@@ -124,6 +126,7 @@ class LossOracle {
   std::map<BlockRange, std::map<std::optional<Version>, std::set<std::string>>> damaged_blocks_;
   std::set<BlockRange> repaired_blocks_;  // Of `damaged_blocks_`: intact on an in_sync replica since then.
   std::set<BlockRange> torn_blocks_;
+  std::set<BlockRange> blocks_corrupted_with_log_;   // On every in_sync replica of one epoch.
   std::map<GroupId, int64_t> merge_end_times_ns_;    // Of the last merge; history::kNever until it ends.
   std::map<GroupId, EpochStart> last_epoch_starts_;  // Blocks become lost only at an epoch change.
   bool are_torn_blocks_allowed_ = false;

@@ -24,6 +24,15 @@ RejoinCheck::Rejoin RejoinCheck::describe_rejoin(const pb::GroupRecord& record, 
         (source_image->runs.at(block).flags & (kRunDamaged | kRunTorn)) == kRunDamaged)
       rejoin.pairs.push_back({block, image->runs.at(block), source_image->runs.at(block)});
   }
+  // A crash can take the settled flag from the source. A version that any member has settled was mirrored.
+  for (const pb::Replica& member : record.replicas()) {
+    const DriveImage* member_image = rejoin.pairs.empty() ? nullptr : find_image(member.drive_uuid());
+    for (BlockPair& pair : rejoin.pairs) {
+      if (member_image != nullptr && member_image->find_version(pair.block) == pair.damaged.version &&
+          !member_image->runs.at(pair.block).has_flag(kRunUnsettled))
+        pair.damaged.flags &= ~kRunUnsettled;
+    }
+  }
   return rejoin;
 }
 

@@ -74,6 +74,8 @@ class RunContext final : public SimulationHooks, public history::Recorder {
   std::map<std::pair<GroupId, VolumeId>, std::set<Epoch>> fence_repair_epochs;
   // By volume id: the nodes that have had an attachment in the metadata.
   std::map<uint64_t, std::set<std::string>> attached_node_names;
+  // The attachments that the metadata has listed beside an earlier one of their volume.
+  std::set<uint64_t> concurrent_attachment_ids;
   // Sees each data request other than a probe or settle, just before it is sent.
   std::function<void(const Process& source, const Process& destination)> request_observer;
 

@@ -30,7 +30,7 @@ class SimulatedOperator {
   bool erase_drives(const std::set<std::string>& drive_uuids);
   bool confirm_drives(const pb::ClusterStatus& status, bool accepts_torn_blocks);
   bool accept_torn_blocks(const pb::ClusterStatus& status);
-  bool accept_unproven_groups(const pb::Problem& problem);
+  bool accept_unproven_groups(std::span<const uint32_t> group_ids);
   bool add_target();
   std::set<std::string> list_destroyed_drives(const pb::ClusterStatus& status);
   bool salvage_volumes(const pb::ClusterStatus& status, const pb::Problem& problem);
@@ -41,7 +41,7 @@ class SimulatedOperator {
   std::set<std::string> list_restored_drives(const pb::ClusterStatus& status);
   std::set<std::string> list_drives_of_second_history();
   void erase_disk(TargetNode& target, Disk& disk);
-  void run_command(std::string_view action, const pb::AdminRequest& request);
+  Status run_command(std::string_view action, const pb::AdminRequest& request);
 
   RunContext& context_;
   Cluster& cluster_;

@@ -9,9 +9,26 @@ namespace {
 
 bool is_manager(const Process& process) { return process.get_name().starts_with("manager"); }
 
-bool contains_block_data(ByteSpan bytes) {
-  const ByteSpan pattern = get_object_bytes(kFirstWriteId).subspan(2);
-  return memmem(bytes.data(), bytes.size(), pattern.data(), pattern.size()) != nullptr;
+// A sector starts with an issued write id, and its words form an arithmetic progression (fill_sector). A
+// random reservation key can equal the id, but a whole sector continues the progression.
+bool starts_sector(ByteSpan bytes, uint64_t last_write_id) {
+  const auto write_id = load_object<uint64_t>(bytes);
+  if (write_id <= kFirstWriteId || write_id > last_write_id) return false;
+  using Words = std::array<uint64_t, 3>;
+  if (bytes.size() < sizeof(Words)) return true;
+  const auto words = load_object<Words>(bytes);
+  return words[1] - words[0] == words[2] - words[1];
+}
+
+bool contains_block_data(ByteSpan bytes, uint64_t last_write_id) {
+  constexpr size_t kCounterSize = 2;  // The low bytes, in which write ids differ.
+  const std::string_view prefix = to_text(get_object_bytes(kFirstWriteId).subspan(kCounterSize));
+  const std::string_view text = to_text(bytes);
+  for (size_t offset = text.find(prefix, kCounterSize); offset != std::string_view::npos;
+       offset = text.find(prefix, offset + 1)) {
+    if (starts_sector(bytes.subspan(offset - kCounterSize), last_write_id)) return true;
+  }
+  return false;
 }
 
 std::string format_token(Token token) {
@@ -92,7 +109,7 @@ void WireMonitor::observe_bytes(const Process& source, const Process& destinatio
     }
     return;
   }
-  if (contains_block_data(bytes)) {
+  if (contains_block_data(bytes, context_.recording.last_write_id)) {
     context_.report_violation(
         "G7", fmt::format("{} sent block data to {}", source.get_name(), destination.get_name()));
   }

@@ -78,6 +78,7 @@ bool AmbiguousWrites::was_read_and_overwritten(const Original& original, const H
   was_read |=
       std::ranges::any_of(context_.attached_node_names[original.volume_id],
                           [this](const std::string& name) { return name != daemon_process_.get_name(); });
+  was_read |= context_.concurrent_attachment_ids.contains(to_integer(host.get_id()));
   // A metadata recovery skips attachment ids, because it cannot tell which of them were issued.
   was_read |= context_.has_any_marked_since("manager_metadata_recovered", original.start_ns);
   // The export of the original may have been shared although its successor is not.
