@@ -8,6 +8,7 @@ One file for each design decision, with its options, figures and failed attempts
 
 - [Block locks under contention](decisions/block-locks.md)
 - [Per-block versions in place of locks and dirty bits](decisions/block-versions.md)
+- [Which wrong answers no implementation can avoid](decisions/boundaries.md)
 - [Connections, timeouts and pauses in the client](decisions/client-connections.md)
 - [The client as a witness, and data protocol 2](decisions/client-witness.md)
 - [Clones of a whole target, and what a metadata loss forgot](decisions/cloned-targets.md)
@@ -24,6 +25,7 @@ One file for each design decision, with its options, figures and failed attempts
 - [Testing the front ends](decisions/front-end-tests.md)
 - [Fences on a full drive](decisions/full-drive-fences.md)
 - [Merges into a full drive, and other recoveries that never ended](decisions/full-drive-merges.md)
+- [Benchmarks at full size](decisions/full-size-benchmarks.md)
 - [History checker](decisions/history-checker.md)
 - [Restores that look like a power loss](decisions/indistinguishable-restores.md)
 - [IO submission](decisions/io-submission.md)
@@ -56,9 +58,9 @@ One file for each design decision, with its options, figures and failed attempts
 - [Cluster simulator](decisions/simulator.md)
 - [Slow targets and partial partitions](decisions/slow-targets.md)
 - [Space with overcommit](decisions/space.md)
-- [Live upgrades from the previous release only](decisions/supported-upgrades.md)
 - [Store layout](decisions/store-layout.md)
 - [Store write path and background work](decisions/store-write-path.md)
+- [Live upgrades from the previous release only](decisions/supported-upgrades.md)
 - [Admission, gates and flow control in the target](decisions/target-admission.md)
 - [The duration of `scripts/test`](decisions/test-duration.md)
 - [Damaged last commits and unreadable blocks](decisions/torn-blocks.md)

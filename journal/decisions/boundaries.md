@@ -1,0 +1,32 @@
+# Which wrong answers no implementation can avoid
+
+The designs for recovery, metadata and resends called several cases unfixable. A model that wrote none of those arguments checked each against this
+test: a faulty and a harmless history look the same to every process, and neither an error, a wait, nor recording more beforehand serves.
+
+## Arguments that hold
+
+| Faulty history | Harmless history | Why no error, wait or record serves |
+|---|---|---|
+| Every copy and witness of a write is restored from an image. | A power loss before the write | A wait would stop every site after a power loss, and each record is restored too. See [the full argument](indistinguishable-restores.md). `confirm_site_reboot` makes the other choice. |
+| The metadata is restored with all targets that it lists, while newer ones are absent. | A power loss before they were added | The same |
+| Clones have the addresses and hardware ids of their partitioned originals. | The originals reboot. | The same. A lease would need a clock. |
+| A client of an NBD server such as `qemu-nbd` resends A after B. | It writes A, B and A. | The daemon has answered each request before it got the next, so its own history is linearizable. An error would forbid A, B, A on every block device, and the server shows the same result on a plain file. |
+| Such a server forwards its client's old write to a new export. | The client writes that data now. | The client selects the server's export name, not ours, and the write first reaches the daemon after the attach. |
+| A remote NVMe host abandons a write, its close is delayed, and another host writes before the keep-alive deadline. | The first host still waits. | No process knows of the close. Only a round trip to every host for each write could tell, and a host can abandon the write just after that too. |
+| An operator falsely states that a drive has no owner. | The statement is true, and the owner is dead. | A paused owner equals a dead one, and a dead one's drive must be usable again. |
+| A write that a dead host had queued reaches a moved drive. | The drive corrupts that sector. | Only the device could refuse it. Persistent reservations would, where the device has them; files and loop devices have none. Checksums detect it, and it costs one copy. |
+
+## Arguments that do not hold
+
+| Claim | Objection |
+|---|---|
+| An unrecognized byte relay on an exclusive export is handled by `--nbd-peers relay`. | An option is no fix. An error serves, as it does on shared exports, so it must be the default for every unknown program. |
+| The same for a relay that ends while idle, before the next attach | A new export name serves, as it does for a recognized relay. |
+| An operator's salvage is final for blocks whose map page was unreadable. | Keeping the sources serves, and destroys nothing. |
+| A map page without a witness may be an image, so its blocks are lost. | That justifies a read error, but not freeing the page. |
+
+## A command's stated risk, not a boundary
+
+`recover-metadata --allow-missing-targets` loses a setting that only the missing drives have. The design says that the reporting drives could record
+nothing. That is too strong: storing each setting on a majority would narrow the case to a missing majority. But the default recovery waits, the flag
+ends that wait, and the command names the volumes, so no answer is wrong. It must not destroy the data of those drives.
