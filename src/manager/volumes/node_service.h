@@ -2,6 +2,9 @@
 // client/control/attach_call.h explains why an attach that has failed has no later effect.
 #pragma once
 
+#include <boost/intrusive/set.hpp>
+
+#include "manager/request_admission.h"
 #include "manager/state/cluster_state.h"
 #include "manager/volumes/attachment_registry.h"
 #include "manager/volumes/volume_reconciler.h"
@@ -16,14 +19,21 @@ class NodeService {
   NodeService(ClusterState& state, AttachmentRegistry& registry, VolumeReconciler& reconciler, Outbox& outbox)
       : state_(state), registry_(registry), reconciler_(reconciler), outbox_(outbox) {}
 
-  Task<Result<pb::ControlMessage>> attach_volume(SessionId session_id, pb::AttachRequest request);
+  // Call it when `message` arrives, because the deadline of an attach counts from then.
+  RequestClass classify_request(const Node& node, const pb::ControlMessage& message);
+  Task<Result<pb::ControlMessage>> attach_volume(SessionId session_id, pb::AttachRequest request,
+                                                 TimePoint deadline);
   Task<Result<pb::ControlMessage>> detach_volume(SessionId session_id, pb::DetachRequest request);
   Task<Result<pb::ControlMessage>> change_reservation(SessionId session_id, pb::ReservationRequest request);
   Task<Result<pb::ControlMessage>> list_attachments(SessionId session_id, pb::AttachmentQuery query);
 
  private:
-  struct PendingAttach : AutoUnlinkHook {
+  struct PendingAttach
+      : boost::intrusive::set_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
     PendingAttach(std::string owner, uint64_t key) : principal(std::move(owner)), idempotency_key(key) {}
+    bool operator<(const PendingAttach& other) const {
+      return std::tie(idempotency_key, principal) < std::tie(other.idempotency_key, other.principal);
+    }
 
     std::string principal;
     uint64_t idempotency_key;
@@ -43,6 +53,8 @@ class NodeService {
   Result<Node*> find_node(SessionId session_id);
   // Yields null if the attachment has been fenced.
   Result<Attachment*> find_own_attachment(SessionId session_id, uint64_t attachment_id);
+  // The attachment that an earlier copy of `request` has created, or null.
+  Attachment* find_attach_result(const Node& node, const pb::AttachRequest& request);
   pb::LeaderTime get_leader_time();
   bool has_preemption_expired(const pb::AttachRequest& request);
   // Undecided while a conflicting attachment may be silent, unless `is_last_attempt`.
@@ -58,7 +70,7 @@ class NodeService {
   AttachmentRegistry& registry_;
   VolumeReconciler& reconciler_;
   Outbox& outbox_;
-  IntrusiveList<PendingAttach> pending_attaches_;
+  boost::intrusive::multiset<PendingAttach, boost::intrusive::constant_time_size<false>> pending_attaches_;
   uint64_t clock_id_ = 0;  // ClusterState::term_id is 0 at feature level 1.
 };
 
