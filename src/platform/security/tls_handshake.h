@@ -13,15 +13,22 @@ namespace twinblock {
 // Runs the handshakes of one network. They take turns, and between two polls of the loop they get one record
 // or as much time as all its other work took. So a burst of connections neither starves IO nor is starved by
 // it.
+//
+// One new handshake at a time competes for the turn, so the started ones finish instead of all advancing
+// together to their deadlines. The newest starts first: under overload the oldest is about to be dropped, or
+// abandoned by its peer (journal/decisions/request-storms.md).
 class HandshakeRunner {
  public:
   HandshakeRunner(Environment& environment, OpensslPointer<SSL_CTX> context, Encryption encryption)
       : environment_(environment), context_(std::move(context)), encryption_(encryption) {}
 
+  // Calls `start_callback`, unless it is null, when the handshake gets its first turn.
   Task<Result<std::unique_ptr<Stream>>> authenticate(std::unique_ptr<Stream> transport, TlsSide side,
-                                                     TimePoint deadline);
+                                                     TimePoint deadline,
+                                                     std::function<void()> start_callback = nullptr);
 
  private:
+  class Admission;
   class Handshake;
 
   Environment& environment_;
@@ -29,9 +36,8 @@ class HandshakeRunner {
   Encryption encryption_;
   Semaphore turn_{environment_, 1};
   Duration time_budget_{};  // Until the next poll.
-  // One new handshake at a time competes for the turn. Under overload the started ones then finish, instead
-  // of all advancing together to their deadlines.
-  Semaphore admission_{environment_, 1};
+  bool is_admission_held_ = false;
+  IntrusiveList<Waiter> admission_waiters_;
 };
 
 }  // namespace twinblock

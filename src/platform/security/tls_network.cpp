@@ -11,6 +11,8 @@ namespace twinblock {
 namespace {
 
 constexpr Duration kRefusalLogInterval = 10s;
+// Peers that stall after the start of their handshake must leave room for the others to wait.
+constexpr size_t kMaxProtectedHandshakeCount = kMaxUnfinishedHandshakeCount * 3 / 4;
 
 class TlsListener final : public Listener, private Runnable {
  public:
@@ -34,21 +36,27 @@ class TlsListener final : public Listener, private Runnable {
   using ConnectionList = std::list<Connection>;
 
   void accept(std::unique_ptr<Stream> transport) {
-    if (unfinished_.size() == kMaxUnfinishedHandshakeCount) unfinished_.pop_front();
-    const auto connection = unfinished_.emplace(unfinished_.end(), environment_);
+    if (waiting_.size() + started_.size() == kMaxUnfinishedHandshakeCount)
+      (started_.size() > kMaxProtectedHandshakeCount ? started_ : waiting_).pop_front();
+    const auto connection = waiting_.emplace(waiting_.end(), environment_);
     connection->handshake.spawn(authenticate(connection, std::move(transport)));
   }
 
   Task<> authenticate(ConnectionList::iterator connection, std::unique_ptr<Stream> transport) {
+    ConnectionList* list = &waiting_;
+    const std::function<void()> record_start = [&] {
+      started_.splice(started_.end(), waiting_, connection);
+      list = &started_;
+    };
     auto stream = co_await runner_.authenticate(std::move(transport), TlsSide::kServer,
-                                                environment_.get_time() + kHandshakeTimeout);
+                                                environment_.get_time() + kHandshakeTimeout, record_start);
     if (stream.is_ok()) {
       connection->authenticated_stream = std::move(*stream);
     } else if (stream.get_code() != ErrorCode::kUnavailable && environment_.get_time() >= next_log_time_) {
       next_log_time_ = environment_.get_time() + kRefusalLogInterval;
       spdlog::warn("refused a connection to {}: {}", get_address(), stream.get_status());
     }
-    finished_.splice(finished_.end(), unfinished_, connection);
+    finished_.splice(finished_.end(), *list, connection);
     environment_.schedule(*this);
   }
 
@@ -64,7 +72,8 @@ class TlsListener final : public Listener, private Runnable {
   HandshakeRunner& runner_;
   Network::AcceptCallback callback_;
   TimePoint next_log_time_ = TimePoint::min();
-  ConnectionList unfinished_;
+  ConnectionList waiting_;
+  ConnectionList started_;
   ConnectionList finished_;
   std::unique_ptr<Listener> listener_;
 };

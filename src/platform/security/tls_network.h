@@ -15,7 +15,8 @@ enum class Encryption : uint8_t {
   kHandshakeOnly,
 };
 
-// The bounds of a listener on peers that have not authenticated. Above the count, the oldest one is dropped.
+// The bounds of a listener on peers that have not authenticated. Above the count, the oldest one whose
+// handshake has not started is dropped.
 constexpr Duration kHandshakeTimeout = 10s;
 constexpr size_t kMaxHandshakeBytes = 16 << 10;
 constexpr size_t kMaxUnfinishedHandshakeCount = 2048;

@@ -1,9 +1,12 @@
 #include "platform/security/tls_network.h"
 
+#include <sys/socket.h>
+
 #include <deque>
 
 #include "io/task_scope.h"
 #include "platform/security/tls_session.h"
+#include "platform/uring/socket_stream.h"
 #include "unit/platform/uring/loop_fixture.h"
 
 namespace twinblock {
@@ -19,6 +22,23 @@ struct RelayHandler : RecordingHandler {
   }
   Stream* output = nullptr;
   bool is_corrupting = false;
+};
+
+// A client that takes each step of its handshake when the test says so.
+struct ManualClient : RecordingHandler {
+  ManualClient(SSL_CTX& context, std::unique_ptr<Stream> transport)
+      : stream(std::move(transport)), session(context, TlsSide::kClient, *stream) {
+    stream->set_handler(*this);
+  }
+  // Returns whether the handshake is complete.
+  bool continue_handshake() {
+    const std::string records = std::exchange(received, {});
+    ByteSpan input = to_bytes(records);
+    return take_value(session.continue_handshake(input));
+  }
+
+  std::unique_ptr<Stream> stream;
+  TlsSession session;
 };
 
 class TlsNetworkTest : public LoopFixture {
@@ -53,11 +73,26 @@ class TlsNetworkTest : public LoopFixture {
     EXPECT_TRUE(accepted.empty());
   }
 
+  ManualClient& add_manual_client() {
+    return manual_clients.emplace_back(*client_context,
+                                       take_value(connect(sockets, listener->get_address())));
+  }
+  // Returns once the server has answered the first message.
+  ManualClient& start_handshake() {
+    ManualClient& peer = add_manual_client();
+    peer.continue_handshake();
+    EXPECT_TRUE(run_until([&] { return !peer.received.empty(); }));
+    return peer;
+  }
+
   Network& sockets = loop->get_network();
   Credential authority = take_value(create_certificate_authority());
   std::unique_ptr<Network> server = create_network(authority, Role::kTarget, Encryption::kHandshakeOnly);
   std::unique_ptr<Network> client = create_network(authority, Role::kClient, Encryption::kHandshakeOnly);
   std::unique_ptr<Listener> listener = listen(*server);
+  OpensslPointer<SSL_CTX> client_context =
+      take_value(create_tls_context(take_value(issue_credential(authority, Role::kClient, "c"))));
+  std::deque<ManualClient> manual_clients;
 };
 
 TEST_F(TlsNetworkTest, TellsEachEndTheOthersIdentity) {
@@ -164,6 +199,54 @@ TEST_F(TlsNetworkTest, BoundsSilentPeersInNumberAndTimeAndStillAdmitsClients) {
   EXPECT_FALSE(handlers.back().close_code.has_value());
   EXPECT_TRUE(connect(*client, listener->get_address()).is_ok());
   EXPECT_TRUE(run_until([&] { return handlers.back().close_code.has_value(); }, 2 * kHandshakeTimeout));
+}
+
+TEST_F(TlsNetworkTest, NewConnectionsDoNotDropAStartedHandshake) {
+  ASSERT_GT(raise_open_file_limit(), 2 * kMaxUnfinishedHandshakeCount + 100);
+  ManualClient& peer = start_handshake();
+  std::deque<RecordingHandler> handlers(kMaxUnfinishedHandshakeCount);
+  std::vector<std::unique_ptr<Stream>> streams;
+  streams.reserve(handlers.size());
+  for (RecordingHandler& handler : handlers) streams.push_back(connect_unauthenticated(handler));
+  ASSERT_TRUE(run_until([&] { return handlers.front().close_code || peer.close_code; }));
+  ASSERT_FALSE(peer.close_code.has_value());
+  ASSERT_TRUE(peer.continue_handshake());
+  ASSERT_TRUE(peer.session.encrypt(to_bytes("P")).is_ok());
+  EXPECT_TRUE(run_until([&] { return !accepted.empty(); }));
+}
+
+TEST_F(TlsNetworkTest, StartsTheNewestWaitingHandshakeFirst) {
+  constexpr size_t kPeerCount = 400;
+  for (size_t count = 0; count < kPeerCount; ++count) add_manual_client();
+  for (ManualClient& peer : manual_clients) peer.continue_handshake();
+  const auto count_answers = [&] {
+    return std::ranges::count_if(manual_clients,
+                                 [](const ManualClient& peer) { return !peer.received.empty(); });
+  };
+  ASSERT_TRUE(run_until([&] { return count_answers() > 0; }));
+  start_handshake();
+  EXPECT_LT(count_answers(), kPeerCount);
+  EXPECT_TRUE(run_until([&] { return count_answers() == kPeerCount + 1; }));
+}
+
+TEST_F(TlsNetworkTest, StartsNoHandshakeForAPeerThatHasClosed) {
+  const auto silent_listener = listen(sockets);
+  ManualClient peer(*client_context, take_value(connect(sockets, silent_listener->get_address())));
+  peer.continue_handshake();
+  ASSERT_TRUE(run_until([&] { return !accepted.empty(); }));
+  RecordingHandler first_message;
+  accepted[0]->set_handler(first_message);
+  ASSERT_TRUE(run_until([&] { return !first_message.received.empty(); }));
+
+  const auto stream = take_value(connect(sockets, listener->get_address()));
+  const ReleasedSocket released =
+      take_value(run_task(*loop, dynamic_cast<SocketStream&>(*stream).release(kNoDeadline)));
+  send(released.socket.get(), first_message.received.data(), first_message.received.size(), 0);
+  shutdown(released.socket.get(), SHUT_WR);
+  char byte = 0;
+  ssize_t result = -1;
+  while ((result = recv(released.socket.get(), &byte, 1, MSG_DONTWAIT)) < 0 && errno == EAGAIN) run_for(1ms);
+  EXPECT_EQ(result, 0);
 }
 
 TEST_F(TlsNetworkTest, TimesOutOnASilentServer) {
