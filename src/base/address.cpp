@@ -1,5 +1,6 @@
 #include "base/address.h"
 
+#include <cerrno>
 #include <charconv>
 
 #include "base/quoted_text.h"
@@ -25,6 +26,10 @@ Result<HostAndPort> parse_address(std::string_view address) {
 std::string format_address(const HostAndPort& address) {
   if (address.host.find(':') != std::string::npos) return fmt::format("[{}]:{}", address.host, address.port);
   return fmt::format("{}:{}", address.host, address.port);
+}
+
+bool is_nonlocal_address_error(int error_number) {
+  return error_number == EADDRNOTAVAIL || error_number == EAFNOSUPPORT;
 }
 
 }  // namespace twinblock

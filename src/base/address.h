@@ -17,6 +17,10 @@ struct HostAndPort {
 Result<HostAndPort> parse_address(std::string_view address);
 std::string format_address(const HostAndPort& address);
 
+// Whether socket() or bind() has failed because the address does not exist on this machine. A listener then
+// tries the next address of its host name.
+bool is_nonlocal_address_error(int error_number);
+
 // Starts the message of every failed DNS lookup. Its error code is that of any other connection failure.
 constexpr std::string_view kResolutionErrorPrefix = "cannot resolve";
 inline bool is_resolution_error(std::string_view message) {

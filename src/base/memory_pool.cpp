@@ -5,7 +5,7 @@
 #include <bit>
 #include <cstdlib>
 
-#include "base/check.h"
+#include "base/memory_shortage.h"
 
 namespace twinblock {
 namespace {
@@ -55,7 +55,8 @@ void* allocate_pooled(size_t size_bytes) {
     }
   }
   void* pointer = nullptr;
-  TWINBLOCK_CHECK(posix_memalign(&pointer, size_bytes >= kPageSize ? kPageSize : 16, size_bytes) == 0);
+  while (posix_memalign(&pointer, size_bytes >= kPageSize ? kPageSize : 16, size_bytes) != 0)
+    wait_for_memory();
   return pointer;
 }
 

@@ -1,6 +1,7 @@
 """Fixtures for tests on real processes. Set TWINBLOCK_KEEP_FILES=1 to keep the files of a test."""
 
 import contextlib
+import subprocess
 
 import pytest
 
@@ -58,6 +59,19 @@ def mount_namespace():
 def work_directory():
     with create_work_directory() as directory:
         yield directory
+
+
+@pytest.fixture
+def hosts_file(work_directory):
+    """Replaces /etc/hosts in the test's mount namespace, and makes it the only source of host names."""
+    subprocess.run(["mount", "--make-rprivate", "/"], check=True)  # The mounts must not propagate.
+    contents = {"hosts": "", "nsswitch.conf": "hosts: files\n"}
+    for name, text in contents.items():
+        (work_directory / name).write_text(text)
+        subprocess.run(["mount", "--bind", work_directory / name, f"/etc/{name}"], check=True)
+    yield work_directory / "hosts"
+    for name in contents:
+        subprocess.run(["umount", "--lazy", f"/etc/{name}"], check=True)
 
 
 @pytest.fixture

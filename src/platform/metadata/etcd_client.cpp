@@ -21,11 +21,45 @@ constexpr Duration kRetryInterval = 20ms;
 // Above etcd's own request timeout with default settings (7 s), and below the IO timeout.
 constexpr Duration kMaxRequestTimeout = 8s;
 constexpr int kGrpcOutOfRange = 11;
+constexpr size_t kMaxErrorTextBytes = 200;
 
 const json& find_field(const json& reply, const std::string& pointer) {
   static const json kNull;
   const json::json_pointer parsed_pointer(pointer);
   return reply.contains(parsed_pointer) ? reply.at(parsed_pointer) : kNull;
+}
+
+// httplib::Client would take an IPv6 address that has a letter for a host name. Returns null for an invalid
+// URL.
+std::unique_ptr<httplib::ClientImpl> create_http_client(const std::string& url, const EtcdConfig& config) {
+  const Result<HostAndPort> address = parse_etcd_url(url);
+  if (!address.is_ok()) return nullptr;
+  if (url.starts_with("http://")) return std::make_unique<httplib::ClientImpl>(address->host, address->port);
+  return std::make_unique<httplib::SSLClient>(address->host, address->port, config.certificate_path,
+                                              config.key_path);
+}
+
+// Before etcd 3.4.17, the gateway refuses a reply of over 4 MiB.
+bool is_size_limit_error(const std::string& message) {
+  return message.find("larger than max") != std::string::npos;
+}
+
+std::string describe_http_error(const httplib::Response& response, const json& reply) {
+  const std::string message =
+      reply.is_object()
+          ? get_etcd_string(reply, "/message")
+          : quote_text(response.body.substr(0, std::min(response.body.find('\n'), kMaxErrorTextBytes)));
+  std::string_view advice;
+  if (response.status == 404 && !reply.is_object()) {
+    advice =
+        "; the member has no JSON gateway: it needs etcd 3.4 or later, and `enable-grpc-gateway: true` if it "
+        "has a configuration file";
+  } else if (response.status == 503 && reply.is_object() && !message.starts_with("etcdserver:")) {
+    advice =
+        "; the member's JSON gateway cannot connect to the member: with TLS, its certificate must also allow "
+        "client authentication";
+  }
+  return fmt::format("HTTP status {} {}{}", response.status, message, advice);
 }
 
 }  // namespace
@@ -45,10 +79,10 @@ Status EtcdClient::load_credentials() {
   }
   const size_t hash = std::hash<std::string>()(contents);
   if (credentials_hash_ == hash) return {};
-  std::vector<std::unique_ptr<httplib::Client>> clients;
+  std::vector<std::unique_ptr<httplib::ClientImpl>> clients;
   for (const std::string& endpoint : config_.endpoints) {
-    auto client = std::make_unique<httplib::Client>(endpoint, config_.certificate_path, config_.key_path);
-    if (!client->is_valid()) {
+    auto client = create_http_client(endpoint, config_);
+    if (!client || !client->is_valid()) {
       return make_error(ErrorCode::kInvalidArgument,
                         "cannot use etcd endpoint {} with certificate {} and key {}", endpoint,
                         quote_text(config_.certificate_path), quote_text(config_.key_path));
@@ -70,7 +104,7 @@ Status EtcdClient::load_credentials() {
 std::string EtcdClient::describe_transport_error(size_t index, httplib::Error error) const {
   if (error == httplib::Error::Connection) return "cannot connect";
   if (error == httplib::Error::SSLServerVerification) {
-    const long result = clients_[index]->get_openssl_verify_result();
+    const long result = static_cast<const httplib::SSLClient&>(*clients_[index]).get_openssl_verify_result();
     if (result == X509_V_OK) return "the member's certificate does not name the host of this endpoint";
     return fmt::format("the member's certificate is refused: {}; this machine's clock shows {}",
                        X509_verify_cert_error_string(result), format_utc_time(get_wall_clock_time()));
@@ -189,6 +223,7 @@ Status EtcdClient::stream_replies(const std::string& method, const json& request
   post.body = request.dump();
   post.set_header("Content-Type", "application/json");
   std::string line;
+  std::string error_message;
   bool is_complete = false;
   TimePoint last_activity_time;
   post.content_receiver = [&](const char* data, size_t size, uint64_t /*offset*/, uint64_t /*total_size*/) {
@@ -199,7 +234,10 @@ Status EtcdClient::stream_replies(const std::string& method, const json& request
       if (end_offset == std::string_view::npos) break;
       chunk.remove_prefix(end_offset + 1);
       const json message = json::parse(std::exchange(line, {}), nullptr, false);
-      if (!message.contains("result")) return false;
+      if (!message.contains("result")) {
+        error_message = get_etcd_string(message, "/error/message");
+        return false;
+      }
       is_complete = !handle_message(message);
     }
     return !is_complete;
@@ -212,14 +250,15 @@ Status EtcdClient::stream_replies(const std::string& method, const json& request
   last_activity_time = std::chrono::steady_clock::now();
   const httplib::Result response = prepare_client(index, timeout).send(post);
   if (is_complete) return {};
+  if (is_size_limit_error(error_message)) return {ErrorCode::kNoSpace, error_message};
   const std::string cause = handle_transport_error(index, response.error(), last_activity_time, timeout);
   leave_member(index);
   return make_error(ErrorCode::kUnavailable, "etcd {} at {} ended early: {}", method,
                     endpoints_->get_url(index), cause);
 }
 
-httplib::Client& EtcdClient::prepare_client(size_t index, Duration timeout) {
-  httplib::Client& client = *clients_[index];
+httplib::ClientImpl& EtcdClient::prepare_client(size_t index, Duration timeout) {
+  httplib::ClientImpl& client = *clients_[index];
   request_address_ = hosts_[index]->get_address();
   if (request_address_) client.set_hostname_addr_map({{hosts_[index]->get_name(), *request_address_}});
   client.set_connection_timeout(timeout);
@@ -312,7 +351,9 @@ Result<json> EtcdClient::send_to_member(size_t index, const std::string& method,
     if (response->status == 200 && reply.is_object()) return reply;
     if (reply.is_object() && reply.value("code", json()) == kGrpcOutOfRange)
       return Status(ErrorCode::kOutOfRange, get_etcd_string(reply, "/message"));
-    cause = fmt::format("HTTP status {} {}", response->status, get_etcd_string(reply, "/message"));
+    if (method == "kv/range" && is_size_limit_error(get_etcd_string(reply, "/message")))
+      return Status(ErrorCode::kNoSpace, get_etcd_string(reply, "/message"));
+    cause = describe_http_error(*response, reply);
   } else {
     cause = handle_transport_error(index, response.error(), start_time, timeout);
   }

@@ -15,7 +15,7 @@
 #include "platform/metadata/etcd_host.h"
 
 namespace httplib {
-class Client;
+class ClientImpl;
 enum class Error;
 }  // namespace httplib
 
@@ -62,7 +62,8 @@ class EtcdClient {
   void defragment_members(Duration timeout);
 
   // Sends one request, such as "kv/txn", to the current member. After a failure, whose effect is unknown, the
-  // next member that answers becomes the current one. A compacted or future revision fails with kOutOfRange.
+  // next member that answers becomes the current one. A compacted or future revision fails with kOutOfRange,
+  // and a "kv/range" whose reply is too large for the gateway with kNoSpace.
   Result<nlohmann::json> send_request(const std::string& method, const nlohmann::json& request,
                                       Duration timeout);
 
@@ -70,7 +71,7 @@ class EtcdClient {
   Result<nlohmann::json> send_with_retries(const std::string& method, const nlohmann::json& request,
                                            const std::stop_token& stop);
   // Passes each message of a streamed reply to `handle_message` until that returns false. `timeout` limits
-  // the silence.
+  // the silence. A message that is too large for the gateway fails with kNoSpace.
   Status stream_replies(const std::string& method, const nlohmann::json& request, Duration timeout,
                         const std::function<bool(const nlohmann::json&)>& handle_message);
 
@@ -85,7 +86,7 @@ class EtcdClient {
   std::string describe_transport_error(size_t index, httplib::Error error) const;
   Result<nlohmann::json> send_to_member(size_t index, const std::string& method,
                                         const nlohmann::json& request, Duration timeout);
-  httplib::Client& prepare_client(size_t index, Duration timeout);
+  httplib::ClientImpl& prepare_client(size_t index, Duration timeout);
   bool is_any_member_stalled();
   void leave_member(size_t failed_index);
   Status identify_member(size_t index, Duration timeout);
@@ -98,7 +99,7 @@ class EtcdClient {
   std::optional<CertificateValidity> certificate_validity_;
   std::shared_ptr<EtcdEndpoints> endpoints_;
   std::optional<size_t> verified_index_;  // Reset by a failure, during which the member may be replaced.
-  std::vector<std::unique_ptr<httplib::Client>> clients_;
+  std::vector<std::unique_ptr<httplib::ClientImpl>> clients_;
   std::vector<std::shared_ptr<EtcdHost>> hosts_;  // Parallel to clients_.
   std::optional<std::string> request_address_;    // From EtcdHost, for the last request.
   std::shared_ptr<std::atomic<size_t>> current_index_ = std::make_shared<std::atomic<size_t>>();

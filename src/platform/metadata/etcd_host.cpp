@@ -1,12 +1,12 @@
 #include "platform/metadata/etcd_host.h"
 
 #include <netdb.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <array>
 #include <thread>
 
-#include "base/address.h"
 #include "platform/uring/socket_address.h"
 
 namespace twinblock {
@@ -29,19 +29,28 @@ std::vector<std::string> list_numeric_hosts(const std::string& host) {
 
 }  // namespace
 
+Result<HostAndPort> parse_etcd_url(std::string_view url) {
+  const size_t separator_index = url.find("://");
+  return parse_address(separator_index == std::string_view::npos ? url : url.substr(separator_index + 3));
+}
+
 EtcdHost::EtcdHost(const std::string& url) {
-  const std::string address = url.substr(url.find("//") + 2);
-  const Result<HostAndPort> parsed_address = parse_address(address);
-  if (parsed_address.is_ok()) name_ = parsed_address->host;
-  if (name_.empty() || resolve_address(address, NameLookup::kNumericOnly).is_ok())
+  const Result<HostAndPort> address = parse_etcd_url(url);
+  if (address.is_ok()) name_ = address->host;
+  if (name_.empty() || resolve_address(format_address(*address), NameLookup::kNumericOnly).is_ok())
     next_lookup_time_ = kNoDeadline;
 }
 
 std::optional<std::string> EtcdHost::get_address() {
   const std::scoped_lock lock(mutex_);
   if (std::chrono::steady_clock::now() >= next_lookup_time_) {
-    next_lookup_time_ = kNoDeadline;
-    std::thread(&EtcdHost::resolve_name, shared_from_this()).detach();
+    try {
+      std::thread(&EtcdHost::resolve_name, shared_from_this()).detach();
+      next_lookup_time_ = kNoDeadline;
+    } catch (const std::system_error& error) {
+      spdlog::warn("cannot create a thread to resolve {}: {}", name_, error.what());
+      next_lookup_time_ = std::chrono::steady_clock::now() + kLookupInterval;
+    }
   }
   return addresses_.empty() ? std::nullopt : std::optional(addresses_.front());
 }

@@ -6,14 +6,17 @@
 #include <string>
 #include <vector>
 
+#include "base/address.h"
 #include "io/environment.h"
 
 namespace twinblock {
 
+// `url` is "SCHEME://HOST:PORT".
+Result<HostAndPort> parse_etcd_url(std::string_view url);
+
 // The last known addresses of an endpoint's host, so that a DNS outage blocks no connection. Thread-safe.
 class EtcdHost : public std::enable_shared_from_this<EtcdHost> {
  public:
-  // `url` is "SCHEME://HOST:PORT".
   explicit EtcdHost(const std::string& url);
 
   const std::string& get_name() const { return name_; }

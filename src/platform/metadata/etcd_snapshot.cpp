@@ -7,7 +7,7 @@ namespace {
 
 using nlohmann::json;
 
-constexpr int kPageKeyCount = 2000;
+constexpr int kMaxPageKeyCount = 2000;
 
 // The code with which EtcdClient reports a compacted or future revision.
 Status make_history_error(std::string_view cause) {
@@ -65,11 +65,16 @@ json EtcdSnapshot::make_data_range(const std::string& first_key) const {
 }
 
 Status EtcdSnapshot::read_pages(EtcdClient& client, const std::stop_token& stop) {
-  while (next_page_key_) {
+  for (int page_key_count = kMaxPageKeyCount; next_page_key_;) {
     json request = make_data_range(*next_page_key_);
-    request["limit"] = kPageKeyCount;
+    request["limit"] = page_key_count;
     const Result<json> page = client.send_with_retries("kv/range", request, stop);
+    if (page.get_code() == ErrorCode::kNoSpace && page_key_count > 1) {
+      page_key_count = (page_key_count + 3) / 4;
+      continue;
+    }
     if (!page.is_ok()) return page.get_status();
+    page_key_count = std::min(page_key_count + page_key_count / 4 + 1, kMaxPageKeyCount);
     for (const json& key_value : get_etcd_array(*page, "/kvs")) apply_change(key_value, false);
     next_page_key_.reset();
     if (get_etcd_boolean(*page, "/more") && !entries_.empty())
@@ -90,13 +95,16 @@ Status EtcdSnapshot::replay_changes(EtcdClient& client, const std::stop_token& s
     }
     return !is_cancelled && position_.revision < last_revision;
   };
-  TWINBLOCK_RETURN_IF_ERROR(client.retry_call(stop, [&](Duration timeout) {
+  const Status status = client.retry_call(stop, [&](Duration timeout) {
     if (position_.revision >= last_revision) return Status();
     const json watch = {{"key", encode_base64(prefix_)},
                         {"range_end", encode_base64(get_prefix_end(prefix_))},
                         {"start_revision", std::to_string(position_.revision + 1)}};
     return client.stream_replies("watch", {{"create_request", watch}}, timeout, apply_message);
-  }));
+  });
+  // Unlike a message of the watch, a page can be made smaller.
+  if (status.get_code() == ErrorCode::kNoSpace) return make_history_error(status.get_message());
+  TWINBLOCK_RETURN_IF_ERROR(status);
   return is_cancelled ? make_history_error("the watch was cancelled") : Status();
 }
 

@@ -86,8 +86,14 @@ class AsioHttpServer final : public HttpServer {
     SSL_CTX_set_num_tickets(tls_->native_handle(), 0);
   }
   void listen(const HostAndPort& address) {
-    acceptor_ = tcp::acceptor(*context_,
-                              *tcp::resolver(*context_).resolve(address.host, std::to_string(address.port)));
+    const auto entries = tcp::resolver(*context_).resolve(address.host, std::to_string(address.port));
+    for (auto entry = entries.begin(); !acceptor_.is_open();) {
+      try {
+        acceptor_ = tcp::acceptor(*context_, *entry);
+      } catch (const boost::system::system_error& error) {
+        if (++entry == entries.end() || !is_nonlocal_address_error(error.code().value())) throw;
+      }
+    }
     fcntl(acceptor_.native_handle(), F_SETFD, FD_CLOEXEC);
     asio::co_spawn(*context_, accept_connections(), asio::detached);
     thread_ = std::thread([this] { context_->run(); });

@@ -1,8 +1,10 @@
 // The commands that talk to the compute node's daemon.
 #include <poll.h>
 
+#include <random>
 #include <thread>
 
+#include "base/random.h"
 #include "frontend/daemon/control_socket.h"
 #include "frontend/daemon/saved_state.h"
 #include "tools/cli/export_options.h"
@@ -13,7 +15,8 @@ namespace twinblock {
 namespace {
 
 constexpr Duration kRestartTimeout = 120s;
-constexpr Duration kAttachRetryDelay = 1s;
+constexpr Duration kMinAttachRetryDelay = 1s;
+constexpr Duration kMaxAttachRetryDelay = 4s;
 
 struct DaemonCommandOptions {
   std::string state_directory = get_default_state_directory();
@@ -51,10 +54,12 @@ Status run_attach(const GlobalOptions& global, const DaemonCommandOptions& optio
   *request.mutable_attach() = make_attach_request(options.volume_name, options.export_options);
   Result<pb::DaemonReply> reply = call_daemon(options.state_directory, request);
   std::string last_message;
-  while (options.should_wait && is_transient_error(reply.get_code())) {
+  Random random(std::random_device{}());
+  for (Duration delay = kMinAttachRetryDelay; options.should_wait && is_transient_error(reply.get_code());
+       delay = std::min(2 * delay, kMaxAttachRetryDelay)) {
     const std::string message(reply.get_status().get_message());
     if (std::exchange(last_message, message) != message) fmt::print(stderr, "{}; retrying\n", message);
-    std::this_thread::sleep_for(kAttachRetryDelay);
+    std::this_thread::sleep_for(random.add_jitter(delay));
     reply = call_daemon(options.state_directory, request);
     // The daemon may have crashed before its reply, and its successor resumed the export.
     if (reply.get_code() == ErrorCode::kAlreadyExists) reply = find_export(options, request.attach());

@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
+#include <array>
+#include <cstdio>
+#include <sstream>
 
 #include "base/files.h"
 #include "config/credential_files.h"
@@ -28,6 +31,22 @@ struct Member {
 Status issue_etcd_credential(const Credential& authority, const std::string& name, const path& file_path) {
   const Result<Credential> credential = issue_credential(authority, Role::kManager, name);
   return credential.is_ok() ? save_credential(*credential, file_path) : credential.get_status();
+}
+
+// etcd 3.6 renamed the flag, and 3.7 has only the new name.
+std::string select_san_verification_flag() {
+  std::pair version(0, 0);
+  // NOLINTNEXTLINE(bugprone-command-processor): the command is a constant.
+  if (FILE* output = popen("etcd --version 2>/dev/null", "re")) {
+    std::array<char, 256> text{};
+    std::ignore = std::fread(text.data(), 1, text.size() - 1, output);
+    pclose(output);
+    std::string word;
+    char dot = 0;
+    std::istringstream(text.data()) >> word >> word >> version.first >> dot >> version.second;
+  }
+  return fmt::format("--{}peer-skip-client-san-verification",
+                     version < std::pair(3, 6) ? "experimental-" : "");
 }
 
 class LocalEtcd {
@@ -126,7 +145,7 @@ class LocalEtcd {
         // etcd keeps this many requests in memory. Its default is 100,000.
         "--snapshot-count=5000",
         // Members connect from 127.0.0.1, which their certificates do not name.
-        "--experimental-peer-skip-client-san-verification",
+        select_san_verification_flag(),
         // start_members() has checked the quorum; etcd would also wait until the members are 5 s old.
         "--strict-reconfig-check=false"};
     for (const std::string prefix : {"--", "--peer-"}) {

@@ -1,26 +1,10 @@
 """Targets and managers that use host names keep working while no name resolves."""
 
 import re
-import subprocess
 from pathlib import Path
-
-import pytest
 
 from frontend_support import connect_nbd, run_program
 from harness.machine import wait_until
-
-
-@pytest.fixture
-def hosts_file(work_directory):
-    """Replaces /etc/hosts in the test's mount namespace, and makes it the only source of host names."""
-    subprocess.run(["mount", "--make-rprivate", "/"], check=True)  # The mounts must not propagate.
-    contents = {"hosts": "", "nsswitch.conf": "hosts: files\n"}
-    for name, text in contents.items():
-        (work_directory / name).write_text(text)
-        subprocess.run(["mount", "--bind", work_directory / name, f"/etc/{name}"], check=True)
-    yield work_directory / "hosts"
-    for name in contents:
-        subprocess.run(["umount", "--lazy", f"/etc/{name}"], check=True)
 
 
 def test_rebuild_between_targets_that_never_connected(hosts_file, cluster):

@@ -1,3 +1,4 @@
+#include <httplib.h>
 #include <sqlite3.h>
 #include <sys/resource.h>
 
@@ -145,6 +146,61 @@ TEST_F(EtcdStoreTest, StandbyWaitsForTheLeaderAndThenSeesItsCommits) {
   EXPECT_TRUE(early_entries.empty() || early_entries == expected);
   EXPECT_EQ(standby_term, 7);
   EXPECT_TRUE(load_entries(*standby) == expected);
+}
+
+// Forwards to etcd, and refuses large replies as the gateway does before etcd 3.4.17. Each watch is too
+// large.
+class SizeLimitedGateway {
+ public:
+  explicit SizeLimitedGateway(const EtcdConfig& config) {
+    server_.set_keep_alive_max_count(1);
+    server_.Post("/v3/(.*)", [this, config](const httplib::Request& request, httplib::Response& response) {
+      const nlohmann::json error = {{"code", 8}, {"message", "grpc: received message larger than max"}};
+      if (request.matches[1] == "watch") {
+        ++refused_watch_count;
+        response.body = nlohmann::json{{"error", error}}.dump() + "\n";
+        return;
+      }
+      const auto client = take_value(EtcdClient::create(config));
+      response.body =
+          take_value(client->send_with_retries(request.matches[1], nlohmann::json::parse(request.body), {}))
+              .dump();
+      if (response.body.size() <= kMaxReplyBytes) return;
+      response.status = 429;
+      response.body = error.dump();
+    });
+    url = fmt::format("http://127.0.0.1:{}", server_.bind_to_any_port("127.0.0.1"));
+    thread_ = std::jthread([this] { server_.listen_after_bind(); });
+    while (!server_.is_running()) std::this_thread::yield();
+  }
+  ~SizeLimitedGateway() { server_.stop(); }
+
+  static constexpr size_t kMaxReplyBytes = 64 << 10;
+  std::string url;
+  std::atomic<int> refused_watch_count = 0;
+
+ private:
+  httplib::Server server_;
+  std::jthread thread_;
+};
+
+TEST_F(EtcdStoreTest, CopiesTheKeysThroughAGatewayThatLimitsItsReplies) {
+  SizeLimitedGateway gateway(config);
+  const auto client = take_value(EtcdClient::create({.endpoints = {gateway.url}}));
+  EtcdSnapshot snapshot(config.key_prefix);
+  std::vector<Mutation> mutations(100);
+  for (size_t index = 0; index < mutations.size(); ++index)
+    mutations[index] = {fmt::format("key/{}", index),
+                        make_random_text(SizeLimitedGateway::kMaxReplyBytes / 16, index)};
+  ASSERT_TRUE(snapshot.update_entries(*client, {}).is_ok());
+  auto leader = open_store("manager-1");
+  run_task(*loop, leader->acquire_leadership(1));
+  ASSERT_TRUE(run_task(*loop, leader->commit(mutations)).is_ok());
+  const Entries expected = load_entries(*leader);
+  leader.reset();  // Its heartbeats would need a watch.
+  EXPECT_EQ(snapshot.update_entries(*client, {}).get_message(), Status().get_message());
+  EXPECT_GT(gateway.refused_watch_count, 0);
+  EXPECT_TRUE(snapshot.get_entries() == expected);
 }
 
 // Each transaction waits for a sync, and a failover changes a record for each group of the target.
