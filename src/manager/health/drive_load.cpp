@@ -27,9 +27,11 @@ const Drive* find_busiest_peer(const ClusterState& state, const Drive& drive) {
 
 }  // namespace
 
+bool is_shard_saturated(const Shard& shard) { return shard.heartbeat.busy_percent() >= kSaturatedPercent; }
+
 bool is_shard_busy(const ClusterState& state, const Shard& shard) {
   const uint64_t traffic = get_traffic(shard);
-  return shard.heartbeat.busy_percent() >= kSaturatedPercent ||
+  return is_shard_saturated(shard) ||
          (traffic >= kHeavyBytesPerSecond && std::ranges::none_of(state.shards, [&](const auto& entry) {
             return entry.second.target != shard.target && get_traffic(entry.second) >= traffic;
           }));

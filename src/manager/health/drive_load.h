@@ -5,6 +5,8 @@
 
 namespace twinblock::manager {
 
+// Whether the thread of the shard has almost no idle time.
+bool is_shard_saturated(const Shard& shard);
 // Its thread is saturated, or it has heavy traffic and more than any shard of another target.
 bool is_shard_busy(const ClusterState& state, const Shard& shard);
 // It has heavy traffic, and more than any drive of another target.

@@ -231,6 +231,20 @@ TEST_F(AttachmentTest, LockBehindSlowDriveFencesNobody) {
   EXPECT_EQ(count_attachments(), 1);
 }
 
+TEST_F(AttachmentTest, LockBehindSaturatedShardFencesOnlyASilentNode) {
+  const auto heartbeat = parse_message<pb::ShardHeartbeat>(
+      fmt::format("old_locks {{ attachment_id: {} age_ms: 6000 }}", *attach(*node_a, "SHARED")));
+  get_replica_target(1).busy_percent = 100;
+  simulation.run_for(10s);
+  for (const int expected_count : {1, 0}) {
+    get_replica_target(0).send_heartbeat(heartbeat);
+    simulation.run_for(10ms);
+    EXPECT_EQ(count_attachments(), expected_count);
+    node_a->connection.reset();
+    simulation.run_for(100ms);
+  }
+}
+
 TEST_F(AttachmentTest, ResumeFailsAfterAnotherFence) {
   const auto resume = [&](uint64_t id) {
     return attach(*node_a, "EXCLUSIVE",
