@@ -13,7 +13,7 @@ from harness.machine import wait_until
 
 
 def move_manager_to_etcd(cluster, url, settings, client_keys=""):
-    """Starts one member from a configuration file, and returns a manager that uses it."""
+    """Starts one member from a configuration file, and restarts the manager on it."""
     etcd_path = cluster.work_directory / "etcd.yml"
     urls = {"listen-client-urls": url, "advertise-client-urls": url}
     etcd_path.write_text(json.dumps({"data-dir": str(cluster.work_directory / "etcd"), **urls, **settings}))
@@ -22,7 +22,8 @@ def move_manager_to_etcd(cluster, url, settings, client_keys=""):
     path = cluster.directory / "manager-1/config.toml"
     text = re.sub(r"database.*\n", "", path.read_text())
     path.write_text(f'{text}[etcd]\nendpoints = ["{url}"]\n{client_keys}')
-    return cluster.spawn("manager", [cluster.binary_path, "manager", "run", "--config", path])
+    (path.parent / "log").unlink()
+    cluster.start(only="manager-1")
 
 
 def create_certificate(directory, name, host, usage):
@@ -40,16 +41,18 @@ def create_certificate(directory, name, host, usage):
 def move_manager_to_etcd_with_tls(cluster, host, url, member_usage):
     directory = cluster.work_directory
     authority_path = str(directory / "authorities.crt")
-    security = dict(zip(["cert-file", "key-file"], create_certificate(directory, "member", host, member_usage)))
+    security = dict(
+        zip(["cert-file", "key-file"], create_certificate(directory, "member", host, member_usage))
+    )
     security |= {"client-cert-auth": True, "trusted-ca-file": authority_path}
     certificate_path, key_path = create_certificate(directory, "client", host, "clientAuth")
     client_keys = f'authority = "{authority_path}"\ncertificate = "{certificate_path}"\nkey = "{key_path}"\n'
     settings = {"enable-grpc-gateway": True, "client-transport-security": security}
-    return move_manager_to_etcd(cluster, url, settings, client_keys)
+    move_manager_to_etcd(cluster, url, settings, client_keys)
 
 
-def wait_for_log_message(manager, text):
-    wait_until(lambda: manager.assert_running() or text in manager.stderr_path.read_text(), text)
+def wait_for_log_message(cluster, text):
+    wait_until(lambda: text in cluster.read_log("manager-1"), text)
 
 
 @pytest.mark.parametrize("scheme", ["http", "https"])
@@ -59,23 +62,23 @@ def test_ipv6_endpoint(start_cluster, host, scheme):
     subprocess.run(f"ip -6 address add {host}/128 dev lo nodad".split(), check=True)
     url = f"{scheme}://[{host}]:2379"
     if scheme == "http":
-        manager = move_manager_to_etcd(cluster, url, {"enable-grpc-gateway": True})
+        move_manager_to_etcd(cluster, url, {"enable-grpc-gateway": True})
     else:
-        manager = move_manager_to_etcd_with_tls(cluster, host, url, "serverAuth,clientAuth")
-    wait_for_log_message(manager, "begins term")
+        move_manager_to_etcd_with_tls(cluster, host, url, "serverAuth,clientAuth")
+    wait_for_log_message(cluster, "begins term")
 
 
 def test_disabled_gateway_is_named(start_cluster):
     cluster = start_cluster(targets=2)
-    manager = move_manager_to_etcd(cluster, "http://127.0.0.1:2379", {"enable-grpc-gateway": False})
-    wait_for_log_message(manager, "enable-grpc-gateway")
+    move_manager_to_etcd(cluster, "http://127.0.0.1:2379", {"enable-grpc-gateway": False})
+    wait_for_log_message(cluster, "enable-grpc-gateway")
     wait_until(lambda: "no JSON gateway" in cluster.run("cluster", "status", check=False).stdout, "the cause")
 
 
 def test_certificate_that_the_gateway_cannot_use_is_named(start_cluster):
     cluster = start_cluster(targets=2)
-    manager = move_manager_to_etcd_with_tls(cluster, "127.0.0.1", "https://127.0.0.1:2379", "serverAuth")
-    wait_for_log_message(manager, "must also allow client authentication")
+    move_manager_to_etcd_with_tls(cluster, "127.0.0.1", "https://127.0.0.1:2379", "serverAuth")
+    wait_for_log_message(cluster, "must also allow client authentication")
 
 
 def test_local_cluster_uses_the_flags_of_etcd_3_7(start_cluster, tmp_path, monkeypatch):
