@@ -36,6 +36,7 @@ One file for each design decision, with its options, figures and failed attempts
 - [The library on patterns other than the main job](decisions/library-patterns.md)
 - [Limits that a cluster reaches with time](decisions/long-running-clusters.md)
 - [Blocks that no replica can prove current](decisions/lost-blocks.md)
+- [Restoring lost blocks from the page of any mirror](decisions/lost-pages.md)
 - [Keeping old metadata from leading](decisions/metadata-quorum.md)
 - [Nodes that recover without an administrator](decisions/node-recovery.md)
 - [Local processes, remote restarts and the HTTP API](decisions/operations-interfaces.md)

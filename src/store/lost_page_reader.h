@@ -1,12 +1,12 @@
 // R10: reads blocks through a map page that was damaged when they were marked as lost.
 #pragma once
 
-#include "store/block_reader.h"
+#include "store/store_state.h"
 
 namespace twinblock::store {
 
 // See BlockStore.
-Task<Status> read_lost_blocks(StoreState& state, BlockReader& reader, BlockRange page_range,
-                              RunBuffer& result);
+std::vector<KeptPage> list_lost_pages(StoreState& state, GroupId group_id);
+Task<Status> read_lost_page(StoreState& state, KeptPage page, RunList blocks, RunBuffer& result);
 
 }  // namespace twinblock::store

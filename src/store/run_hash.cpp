@@ -5,6 +5,10 @@
 namespace twinblock {
 namespace {
 
+// Marks and restored blocks stay below the minor versions of range-locked and locked writes.
+constexpr uint64_t kTagCount = uint64_t{1} << (kTokenCounterBits - 3);
+constexpr uint64_t kMaxTag = 2 * kTagCount;
+
 // The SplitMix64 step, which is a bijection. Part of the data protocol and the drive format.
 uint64_t mix_bits(uint64_t value) { return Random(value)(); }
 
@@ -42,14 +46,21 @@ std::optional<LostPage> decode_lost_page(const BlockRun& run) {
   return LostPage{run.checksum, static_cast<uint32_t>(run.version.major), run.version.minor};
 }
 
-// Below the minor versions of range-locked and locked writes.
 uint64_t get_page_tag(uint64_t page_digest) {
-  constexpr uint64_t kTagCount = uint64_t{1} << (kTokenCounterBits - 3);
   return page_digest == 0 ? 0 : 2 * (page_digest % kTagCount + 1);
 }
 
 uint64_t get_page_tag(const BlockRun& suspect_run) {
   return get_page_tag(decode_lost_page(suspect_run).value_or(LostPage()).digest);
+}
+
+bool is_page_mark(const BlockRun& run) {
+  return run.has_flag(kRunLost) && is_restored_block(run) && run.version.minor % 2 == 0 &&
+         run.version.minor <= kMaxTag;
+}
+
+Version make_restored_version(const Version& mark, uint64_t page_tag) {
+  return {mark.major, page_tag == mark.minor ? page_tag + 1 : kMaxTag + 3 + page_tag % (kMaxTag - 2)};
 }
 
 }  // namespace twinblock

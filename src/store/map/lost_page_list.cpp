@@ -10,10 +10,6 @@ bool LostLeaf::explains_extent(const MapEntry& extent) const {
          LostPage{first_block, leaf.end_block - first_block, leaf.digest};
 }
 
-bool LostLeaf::explains_mark(const BlockRun& run) const {
-  return is_restorable_mark(run) && run.version.minor == get_page_tag(leaf.digest);
-}
-
 bool LostPageList::overlaps(const BlockRange& range) const {
   return std::ranges::any_of(leaves, [&](const LostLeaf& lost) {
     return lost.segment == range.segment && lost.leaf.first_block < range.get_end_block() &&

@@ -1,6 +1,5 @@
 // R10: the damaged map pages that checkpoints have replaced by suspect blocks. The fault may be transient, so
-// such a page and its blocks keep their space for as long as one of those blocks is suspect, or has
-// the lost mark of that page.
+// such a page and its blocks keep their space for as long as one of those blocks is suspect or lost.
 #pragma once
 
 #include <string>
@@ -16,8 +15,6 @@ struct LostLeaf {
 
   // Whether `extent` is suspect because this page was lost.
   bool explains_extent(const MapEntry& extent) const;
-  // Whether `run` is a lost mark whose blocks this page can restore.
-  bool explains_mark(const BlockRun& run) const;
   BlockRange get_range() const {
     return {segment, static_cast<uint32_t>(leaf.first_block),
             static_cast<uint32_t>(leaf.end_block - leaf.first_block)};

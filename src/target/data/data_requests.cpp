@@ -5,6 +5,7 @@
 #include "store/run_hash.h"
 #include "target/data/data_connection.h"
 #include "target/recovery/hidden_blocks.h"
+#include "target/recovery/lost_page_restorer.h"
 #include "target/recovery/range_digest.h"
 #include "target/recovery/run_cursor.h"
 #include "target/replica.h"
@@ -21,7 +22,7 @@ LockHolder get_holder(const RequestHeader& header) { return {header.attachment_i
 
 size_t get_max_reply_bytes(const RequestHeader& header) {
   const size_t block_count = header.range.block_count;
-  if (header.read_mode == ReadMode::kData)
+  if (header.read_mode == ReadMode::kData || header.read_mode == ReadMode::kLostPages)
     return std::min<size_t>(block_count, kMaxDataBlockCount) * kBlockSize;
   return std::min<size_t>(block_count, kMaxRunCount) * sizeof(BlockRun);
 }
@@ -337,7 +338,9 @@ Task<> DataConnection::run_read(RequestHeader header, Replica& replica, ReplyHea
   BlockStore& store = drive.get_store();
   Task<Status> read = is_previous_content ? store.read_previous_content(header.range, content)
                       : is_verification   ? store.read_from_medium(header.range, kMaxDataBlockCount, content)
-                                          : store.read(header.range, header.read_mode, content);
+                      : header.read_mode == ReadMode::kLostPages
+                          ? read_restored_blocks(store, header.range, content)
+                          : store.read(header.range, header.read_mode, content);
   Status status = co_await read;
   // Suspect content under a torn block is no new damage: it stays until the block is resolved.
   if (status.is_ok() && replica.is_serving(header.epoch) && !is_previous_content) {

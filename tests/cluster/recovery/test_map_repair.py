@@ -185,8 +185,7 @@ def test_rejoining_mirror_restores_the_pages_of_many_successive_repairs(start_cl
             assert read_block(handle, block_index) == make_block("data", block_index)
 
 
-def test_page_that_is_damaged_during_a_repair_gets_another_repair(start_cluster):
-    cluster, (stopped_id, damaged_id) = start_with_stored_maps(start_cluster, targets=2)
+def start_blocked_repair(cluster, stopped_id, damaged_id):
     prepare_stop(cluster, stopped_id)
     block_copies(cluster, stopped_id)
     damage_map_page(cluster, damaged_id, 5)
@@ -198,8 +197,31 @@ def test_page_that_is_damaged_during_a_repair_gets_another_repair(start_cluster)
 
     wait_until(lambda: cluster.show_volume("data")["groups"][0]["phase"] == "salvaging", "the repair")
     wait_until(is_source_reply_blocked, "the repair to have read its own map")
+
+
+def test_page_that_is_damaged_during_a_repair_gets_another_repair(start_cluster):
+    cluster, (stopped_id, damaged_id) = start_with_stored_maps(start_cluster, targets=2)
+    start_blocked_repair(cluster, stopped_id, damaged_id)
     damage_map_page(cluster, damaged_id, 0)
     cluster.network.heal()
     cluster.run("target", "resume", stopped_id)
     cluster.wait_until_healthy()
     check_volume(cluster, "data", VOLUME_BYTES)
+
+
+def test_interrupted_repair_does_not_continue_on_a_rolled_back_drive(start_cluster):
+    cluster, (stopped_id, damaged_id) = start_with_stored_maps(start_cluster, targets=2)
+    save_drive_image(cluster, damaged_id)
+    with open_volume(cluster, "data") as handle:
+        handle.pwrite(make_block("new", LAST_BLOCK), LAST_BLOCK * BLOCK_SIZE)
+    start_blocked_repair(cluster, stopped_id, damaged_id)
+    cluster.kill(damaged_id)
+    restore_drive_image(cluster, damaged_id)
+    cluster.network.heal()
+    start_targets(cluster, damaged_id)
+    cluster.run("target", "resume", stopped_id)
+    # The image has no damaged page, so the repair would complete at once and serve the old block.
+    wait_for_problem(cluster, wait_cause="no_current_copy")
+    cluster.run("volume", "salvage", "data")
+    with open_volume(cluster, "data") as handle:
+        assert read_block(handle, LAST_BLOCK) == make_block("new", LAST_BLOCK)

@@ -6,7 +6,7 @@ from drive_support import find_offset, flip_bit, get_map_page_offset, read_block
 from frontend_support import connect_nbd
 from harness.known_issue import expect_defect, known_issue
 from harness.machine import wait_until
-from maintenance_support import wait_for_problem
+from maintenance_support import start_targets, wait_for_problem
 from map_damage_support import (
     LAST_BLOCK,
     VOLUME_BYTES,
@@ -121,22 +121,55 @@ def test_pages_of_a_drive_from_an_image_restore_no_block(start_cluster):
         assert [read_block(handle, block) for block in blocks] == [None] * len(blocks)
 
 
-@known_issue("a page restores no block whose mark identifies the differently split page of a mirror")
-def test_one_mirror_restores_the_blocks_of_pages_with_different_ranges(start_cluster):
-    cluster = start_cluster(targets=2, groups_per_volume=1)
+def lose_pages_with_different_ranges(start_cluster, is_merged, has_successor=False):
+    """Returns the cluster, and the offsets of the flipped bits for each target."""
+    cluster = start_cluster(targets=2, groups_per_volume=1, cache_size="16K")
     fill_volume(cluster, cluster.create_volume("data", "16M"), 15 * MIB, MIB)
     cluster.run("cluster", "stop")
     cluster.start(targets=3)
     fill_volume(cluster, "data", MIB)
     cluster.run("target", "drain", "target-1")
     cluster.run("cluster", "stop")
-    transient_offsets = list_page_offsets(cluster, ["target-2"], 24)
-    flip_bits(transient_offsets + list_page_offsets(cluster, ["target-3"], 24))
+    offsets = {name: list_page_offsets(cluster, [name], 24) for name in ("target-2", "target-3")}
+    if not is_merged:
+        cluster.start()
+        cluster.wait_until_healthy()
+        if not has_successor:
+            cluster.run("target", "stop", "target-1")
+        cluster.run("target", "stop", "target-3")
+    flip_bits(offsets["target-2"] + offsets["target-3"])
+    if is_merged:
+        cluster.start()
+    else:
+        start_targets(cluster, "target-3")
+    wait_for_problem(cluster, cause="lost_blocks")
+    cluster.wait_until_healthy()
+    cluster.start()
+    # The pages and their proofs must survive a checkpoint and a restart.
+    cluster.run("cluster", "stop")
     cluster.start()
     wait_for_problem(cluster, cause="lost_blocks")
-    flip_bits(transient_offsets)
+    return cluster, offsets
+
+
+@known_issue("a page that has missed an epoch restores nothing, although a successor saw no write")
+def test_page_is_proven_together_with_the_history_of_a_successor(start_cluster):
+    cluster, offsets = lose_pages_with_different_ranges(start_cluster, is_merged=False, has_successor=True)
+    flip_bits(offsets["target-3"])
     with expect_defect():
         wait_until(lambda: "lost_blocks" not in get_problems(cluster), "the restored blocks", 4)
+
+
+@pytest.mark.parametrize("is_merged", [True, False], ids=["merge", "map_repair"])
+@pytest.mark.parametrize("recovered_id", ["target-2", "target-3"])
+def test_one_mirror_restores_the_blocks_of_pages_with_different_ranges(
+    start_cluster, recovered_id, is_merged
+):
+    cluster, offsets = lose_pages_with_different_ranges(start_cluster, is_merged)
+    flip_bits(offsets[recovered_id])
+    wait_until(lambda: "lost_blocks" not in get_problems(cluster), "the restored blocks")
+    check_volume(cluster, "data", 16 * MIB)
+    cluster.verify_volume("data")
 
 
 def test_salvage_keeps_a_block_whose_fault_has_ended(start_cluster):

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "protocol/feature_level.h"
 #include "store/disk_format.h"
 #include "target_support/scripted_cluster.h"
 
@@ -21,7 +22,7 @@ class RecoveryTest : public testing::Test, public ScriptedCluster {
   void raise_feature_level(int target_index) {
     pb::ControlMessage message;
     message.mutable_leadership()->set_term(1);
-    message.mutable_leadership()->set_feature_level(2);
+    message.mutable_leadership()->set_feature_level(to_integer(kHighestFeatureLevel));
     targets[target_index]->channel->send(message);
     simulation.run_for(1s);
   }
