@@ -147,7 +147,6 @@ class StoreBenchmark {
     for (const auto& drive : drives_) {
       auto store = co_await open_block_store(loop_, *drive, options_.store);
       check_status(store.get_status());
-      check_status(co_await (*store)->upgrade_format());
       stores_.push_back(std::move(*store));
     }
   }

@@ -50,7 +50,7 @@ std::vector<HashedEntry> list_data_extents(std::span<const LogEntry> entries) {
   size_t hashed_count = 0;
   for (size_t index = 0; index < entries.size(); index += get_entry_length(entries[index])) {
     const LogEntry& entry = entries[index];
-    if (entry.get_kind() == EntryKind::kWrite && entry.extent.has_data()) extents.push_back({entry.extent});
+    if (entry.is_write() && entry.extent.has_data()) extents.push_back({entry.extent});
     if (entry.get_kind() != EntryKind::kSettle || entry.segment.group_id != kHashGroupId) continue;
     const HashFields fields{entry.segment.index, entry.extent.checksum, entry.segment.layer_id,
                             entry.extent.version};

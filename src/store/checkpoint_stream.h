@@ -7,12 +7,12 @@
 
 namespace twinblock::store {
 
-// Returns the slots of the new checkpoint, with `copy_count` for each page in turn. The unsettled runs and
-// the records are saved as they are at the time, not as they were at the snapshot: replaying the log over
-// them gives the same result, provided that the log is durable up to this point before the checkpoint is
-// used.
+// Returns the slots of the new checkpoint, each page before its copy. The unsettled runs, the obsolete
+// versions and the records are saved as they are at the time, not as they were at the snapshot: replaying the
+// log over them gives the same result, provided that the log is durable up to this point before the
+// checkpoint is used.
 Task<std::vector<Sector>> write_checkpoint(StoreState& state, Pacer& pacer, SlotWriter& writer,
-                                           const BlockMap::Snapshot& snapshot, size_t copy_count);
+                                           const BlockMap::Snapshot& snapshot);
 
 // Restores the checkpoint that the superblock names. Fails with kDataLoss if it is damaged.
 Task<Status> read_checkpoint(StoreState& state, Drive& drive);

@@ -25,8 +25,7 @@ class Checkpointer {
   Task<std::vector<Candidate>> list_candidates();
   // Marks the log zones with the fewest live blocks, and returns an upper bound of the blocks to move.
   Task<uint64_t> select_zones_to_evacuate(bool is_space_short);
-  Task<Status> write_superblocks(const LogPosition& log_start, std::span<const Sector> first_page_sectors,
-                                 std::optional<uint64_t> empty_list_insertion_count);
+  Task<Status> write_superblocks(const LogPosition& log_start, std::span<const Sector> checkpoint_sectors);
   Task<uint64_t> release_freed_space();
 
   StoreState& state_;

@@ -7,8 +7,9 @@ namespace {
 
 uint32_t compute_superblock_checksum(Superblock superblock) {
   superblock.checksum = 0;
-  const size_t size_bytes =
-      superblock.format_version == kFormatVersion ? offsetof(Superblock, torn_records) : sizeof(superblock);
+  const size_t size_bytes = superblock.format_version == kSingleCopyFormatVersion
+                                ? offsetof(Superblock, torn_records)
+                                : sizeof(superblock);
   return compute_crc32c(get_object_bytes(superblock).first(size_bytes));
 }
 
@@ -53,13 +54,12 @@ Buffer encode_superblock(Superblock superblock) {
 Result<Superblock> decode_superblock(ByteSpan bytes) {
   auto superblock = load_object<Superblock>(bytes);
   if (superblock.magic != Superblock::kMagic) return Status(ErrorCode::kDataLoss, "no Twinblock superblock");
-  if (superblock.format_version == kFormatVersion) {
-    superblock.torn_records = {};
-  } else if (superblock.format_version != kTornBlocksFormatVersion && !superblock.is_redundant()) {
+  const uint32_t version = superblock.format_version;
+  if (version == 0 || (version > kFormatVersion && version != kTornBlocksFormatVersion)) {
     return make_error(ErrorCode::kUnsupportedVersion,
-                      "disk format version {} is not supported (expected {} or {})",
-                      superblock.format_version, kFormatVersion, kRedundantFormatVersion);
+                      "disk format version {} is not supported (expected 1 to {})", version, kFormatVersion);
   }
+  if (version == kSingleCopyFormatVersion) superblock.torn_records = {};
   if (superblock.checksum != compute_superblock_checksum(superblock) || !has_valid_fields(superblock)) {
     return Status(ErrorCode::kDataLoss, "the superblock is damaged");
   }

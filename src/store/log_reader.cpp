@@ -69,9 +69,7 @@ class LogReader {
       if (last) TWINBLOCK_CO_RETURN_IF_ERROR(apply(*last));
       last = std::move(*record);
       reread_count = 0;
-      end.has_degraded_record |=
-          last->is_degraded ||
-          (superblock_.is_redundant() && last->header.has_copy == 0 && last->header.data_block_count > 0);
+      end.has_degraded_record |= last->is_degraded || (last->header.has_copy == 0 && !last->is_summary);
       end.stale_copy_offsets.clear();
       last_position = std::exchange(end.position, get_position_after(*last));
       if (const TornRecord* torn = find_torn_record(last->header.record_sequence))

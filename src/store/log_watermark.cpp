@@ -19,7 +19,7 @@ Buffer encode_watermark(const Geometry& geometry, uint64_t salt, LogWatermark wa
 Task<std::optional<LogWatermark>> read_watermark(Drive& drive, const Superblock& superblock) {
   Buffer block(kBlockSize);
   const MutableByteSpan bytes = MutableByteSpan(block).first(superblock.geometry.write_unit_bytes);
-  if (!superblock.is_redundant() || !(co_await drive.read_uncached(kWatermarkOffset, bytes)).is_ok())
+  if (!superblock.has_watermark() || !(co_await drive.read_uncached(kWatermarkOffset, bytes)).is_ok())
     co_return std::nullopt;
   const auto watermark = load_object<LogWatermark>(bytes);
   if (!std::ranges::equal(bytes, encode_watermark(superblock.geometry, superblock.salt, watermark)))

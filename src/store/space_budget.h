@@ -31,9 +31,11 @@ class SpaceBudget {
               const ZoneAllocator& zones);
 
   uint64_t get_capacity_block_count() const { return capacity_block_count_; }
-  // Data, and metadata in excess of its allowance. An upper bound.
+  // Data, and the metadata and replaced versions in excess of their reserves. An upper bound.
   uint64_t get_used_block_count() const;
   bool has_capacity(uint64_t added_block_count, WriteClass write_class) const;
+  // Whether the version lists may keep this many more blocks: in the unused capacity, or in their reserve.
+  bool has_version_capacity(uint64_t added_block_count) const;
   // Whether a discard of `block_count` blocks may add extents. They are never dropped, so without this limit
   // they would take the working space of overwrites.
   bool has_discard_capacity(uint64_t block_count, WriteClass write_class) const;
@@ -74,7 +76,6 @@ class SpaceBudget {
   uint64_t reserved_slot_count = 0;
   // Slots that hold the map pages and the checkpoint, including freed ones that are not yet reusable.
   uint64_t metadata_slot_count = 0;
-  uint64_t checkpoint_copy_count = 1;
 
  private:
   uint64_t get_metadata_bound(uint64_t added_entry_count) const;
@@ -90,6 +91,8 @@ class SpaceBudget {
   const uint64_t slots_per_zone_;
   uint64_t metadata_allowance_ = 0;
   uint64_t repair_block_count_ = 0;
+  // Part of the log reserve, so that a drive of an earlier release keeps its capacity.
+  const uint64_t version_reserve_count_ = geometry_.log_zone_count * slots_per_zone_ / 4;
   uint64_t capacity_block_count_ = 0;
 };
 

@@ -19,8 +19,9 @@ class SpaceManager {
   // Returns once the request may be appended. Fails with kNoSpace if reclaiming cannot free space.
   Task<Status> wait_for_free_space(SpaceRequest request);
   Task<> wait_for_background_space();
-  // Makes the budget count two copies of each checkpoint, unless that would break its invariant.
-  Task<bool> reserve_checkpoint_copy();
+  // For an unsettled overwrite on a full drive. Waits until settles have made room for the versions that it
+  // replaces, or else fails with kNoSpace.
+  Task<Status> wait_for_version_capacity(uint64_t block_count);
   // Waits for a checkpoint that includes all entries so far.
   Task<Status> wait_for_checkpoint();
   void request_checkpoint();
@@ -33,6 +34,10 @@ class SpaceManager {
   }
   // Call after appending to the log.
   void notify_append();
+  void notify_settle() {
+    settle_deadline_ = kNoDeadline;
+    settles_.notify_all();
+  }
   // See StoreStatistics.
   bool is_file_system_full() const;
   bool is_awaiting_repairs() const { return state_.environment.get_time() < repair_deadline_; }
@@ -68,10 +73,13 @@ class SpaceManager {
   uint64_t merged_removed_block_count_ = 0;
   std::vector<SpaceRequest> blocked_requests_;  // They wait for the file to grow.
   TimePoint next_idle_checkpoint_time_;
+  TimePoint settle_deadline_ = kNoDeadline;  // Kept until a settle, so that a failed wait is not repeated.
   TimePoint repair_deadline_ = TimePoint::min();
   uint32_t awaited_zone_count_ = 0;  // The retained zones when repair_deadline_ was set, or 0 after progress.
   int idle_period_count_ = 0;
   std::array<Semaphore, 3> admission_permits_;  // By SpaceClass.
+  Semaphore version_permit_;
+  WaitQueue settles_;
   WaitQueue checkpoint_requests_;
   WaitQueue backing_requests_;
   WaitQueue backing_results_;

@@ -51,7 +51,6 @@ class ManagerSession final : public ManagerReporter, private ManagerConnection::
 
   void on_feature_level(FeatureLevel level) override {
     shard_.feature_level = std::max(shard_.feature_level, level);
-    for (const auto& drive : drives_) drive->upgrade_format();
   }
   FeatureLevel get_stored_feature_level() const override { return shard_.metadata_revision.feature_level; }
   void on_leader_connected() override { send_registration(); }

@@ -219,9 +219,6 @@ Task<> DataConnection::run_write(RequestHeader header, Replica& replica, RunSpan
       status = co_await check_superseded_write(header, replica, refused_flags, resent_version);
   }
   if (!status.is_ok()) co_return send_error(header, &replica, status);
-  // R11: a repair may carry only some blocks of its version.
-  if (write_class == WriteClass::kForeground)
-    replica.get_received_versions().add_version(version, start_time);
   const uint8_t flags = (is_superseded ? kReplySuperseded : 0) |
                         ((header.flags & kRequestRangeLock) != 0 ? kReplyRangeLock : 0);
   send_reply(header, &replica, {.flags = flags});
@@ -299,7 +296,7 @@ Task<> DataConnection::answer_write_after_grant(RequestHeader header, Replica& r
   }
   locks.get_retried_writes().remove_write(header.range, runs.front().version);
   if (has_old_token(header, to_span(runs))) replica.get_revealed_blocks().record_superseded_write(header);
-  replica.get_received_versions().add_version(runs.front().version, shard_.environment.get_time());
+  replica.get_drive().get_store().add_received_version(header.range.segment.group_id, runs.front().version);
   send_reply(header, &replica, {.flags = kReplySuperseded});
 }
 

@@ -91,13 +91,12 @@ class OverloadTest : public ClientTest, public testing::WithParamInterface<uint6
   }
 
   // The share of the drive's bandwidth that a store delivers in a closed loop with 100 ms of work in flight.
-  double measure_store_share(bool is_format_2) {
-    sim::Process& process = simulation_.add_process(fmt::format("store-{}", is_format_2));
+  double measure_store_share() {
+    sim::Process& process = simulation_.add_process("store");
     const auto disk = simulation_.create_disk(process.get_name(), 256 << 20);
     const std::unique_ptr<Drive> drive = disk->open(process);
     EXPECT_TRUE(simulation_.run_task(format_drive(process, *drive, {"drive", "test"}, {}, false)).is_ok());
     const auto store = std::move(*simulation_.run_task(open_block_store(process, *drive, {})));
-    EXPECT_TRUE(!is_format_2 || simulation_.run_task(store->upgrade_format()).is_ok());
     disk->faults.bytes_per_second = drive_bytes_per_second_;
     uint64_t write_count = 0;
     uint64_t completed_bytes = 0;
@@ -156,16 +155,16 @@ TEST_P(OverloadTest, DeliversThePeakFairlyWithoutFenceOrFailover) {
   // The bound is the share of the store's own throughput that 90% of the drives' bandwidth is in format 1.
   tasks_.cancel_all();
   const double delivered_share = static_cast<double>(bytes_per_second) / get_peak_bytes_per_second();
-  const double format_1_share = measure_store_share(false);
-  const double format_2_share = measure_store_share(true);
-  EXPECT_GE(delivered_share / format_2_share, 0.9 / format_1_share);
+  constexpr double kFormat1Share = 0.9655;  // Measured while that format had a writer.
+  const double store_share = measure_store_share();
+  EXPECT_GE(delivered_share / store_share, 0.9 / kFormat1Share);
   EXPECT_GE(delivered_share, 0.8871);
-  EXPECT_GE(format_2_share, 0.93);
+  EXPECT_GE(store_share, 0.93);
   fmt::print(
-      "{:.3f} of the peak (stores alone: {:.3f} and {:.3f}), {} to {} KiB per volume, light writes within {} "
+      "{:.3f} of the peak (store alone: {:.3f}), {} to {} KiB per volume, light writes within {} "
       "ms\n",
-      delivered_share, format_1_share, format_2_share, least->completed_bytes >> 10,
-      most->completed_bytes >> 10, light_loads_[0].max_latency / 1ms);
+      delivered_share, store_share, least->completed_bytes >> 10, most->completed_bytes >> 10,
+      light_loads_[0].max_latency / 1ms);
 }
 
 TEST_P(OverloadTest, HandlesAFrozenLockHolderAndAKilledTarget) {

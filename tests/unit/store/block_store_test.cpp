@@ -1,5 +1,6 @@
 #include "store/disk_format.h"
-#include "unit/store/store_harness.h"
+#include "store/log_watermark.h"
+#include "unit/store/stored_images.h"
 
 namespace twinblock {
 namespace {
@@ -21,7 +22,7 @@ TEST_F(BlockStoreTest, IdentifiesBlankForeignAndNewerDrives) {
             ErrorCode::kAlreadyExists);
   stop();
   for (const uint64_t offset : {0U, kBlockSize})
-    disk->flip_bit(offset + offsetof(store::Superblock, format_version), 1);
+    disk->flip_bit(offset + offsetof(store::Superblock, format_version), 2);
   EXPECT_EQ(open().get_code(), ErrorCode::kUnsupportedVersion);
   disk->erase_content();
   EXPECT_EQ(open().get_code(), ErrorCode::kNotFound);
@@ -193,16 +194,17 @@ TEST_F(BlockStoreTest, DamagedDataOfTheLastWriteIsNotMistakenForATornWrite) {
 }
 
 TEST_F(BlockStoreTest, CountsEachUnknownTailDurably) {
-  use_format_version_1();
-  const uint64_t record_offset_bytes = read_superblock().geometry.get_zone_offset(1);
   uint64_t expected_count = 0;
   for (const size_t offset_bytes :
        {offsetof(store::RecordHeader, salt), offsetof(store::RecordHeader, record_sequence),
         sizeof(store::RecordHeader)}) {
-    write({0, 1, 1});
+    write({0, 1, expected_count + 1});
     stop();
-    disk->flip_bit(record_offset_bytes + offset_bytes);
-    disk->flip_bit(record_offset_bytes + offsetof(store::RecordHeader, next_zone));
+    const uint64_t data_offset = find_sector(*disk, make_block(0, expected_count + 1));
+    disk->flip_bit(store::kWatermarkOffset);
+    disk->write_bytes(data_offset + kBlockSize, std::array<std::byte, kSectorSize>{});
+    disk->flip_bit(data_offset - kSectorSize + offset_bytes);
+    disk->flip_bit(data_offset - kSectorSize + offsetof(store::RecordHeader, next_zone));
     restart();
     restart();
     EXPECT_TRUE(read(0).runs.empty());
@@ -214,10 +216,7 @@ TEST_F(BlockStoreTest, CountsEachUnknownTailDurably) {
 }
 
 TEST_F(BlockStoreTest, DamagedLogRecordRefusesToOpen) {
-  use_format_version_1();
-  write({0, 1, 1});
-  write({1, 1, 2});
-  stop();
+  load_image(*this, kSingleCopyRelease, "two_writes");
   disk->flip_bit(read_superblock().geometry.get_zone_offset(1) + sizeof(store::RecordHeader));
   EXPECT_EQ(open().get_code(), ErrorCode::kDataLoss);
 }

@@ -1,5 +1,5 @@
 // Log records at the boundaries of zones.
-#include "unit/store/store_harness.h"
+#include "unit/store/stored_images.h"
 
 namespace twinblock {
 namespace {
@@ -7,15 +7,17 @@ namespace {
 // The parameter is the format version.
 class LogBoundaryTest : public testing::TestWithParam<uint32_t>, public StoreHarness {
  public:
-  LogBoundaryTest() : StoreHarness(16 << 20) {
-    if (GetParam() == store::kFormatVersion) use_format_version_1();
-  }
+  LogBoundaryTest() : StoreHarness(16 << 20) {}
 
   // Returns the header offsets of a record that fills its zone and has many successors. Stops the store.
   std::vector<uint64_t> write_zone_filling_record() {
-    write({0, 60, 1});
-    for (uint64_t version = 2; version < 40; ++version) write({0, 1, version});
-    stop();
+    if (GetParam() == store::kSingleCopyFormatVersion) {
+      load_image(*this, kSingleCopyRelease, "zone_filling_record");
+    } else {
+      write({0, 60, 1});
+      for (uint64_t version = 2; version < 40; ++version) write({0, 1, version});
+      stop();
+    }
     const uint64_t offset_bytes = read_superblock().geometry.get_zone_offset(2);
     store::RecordHeader header;
     disk->read_bytes(offset_bytes, std::as_writable_bytes(std::span(&header, 1)));
@@ -43,7 +45,7 @@ TEST_P(LogBoundaryTest, RecordsBeyondAZeroedHeaderNeverReturn) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Formats, LogBoundaryTest,
-                         testing::Values(store::kFormatVersion, store::kRedundantFormatVersion));
+                         testing::Values(store::kSingleCopyFormatVersion, store::kFormatVersion));
 
 TEST(LogBoundary, SettleInAFullZoneIsDurable) {
   StoreHarness harness(16 << 20, {}, kBlockSize);

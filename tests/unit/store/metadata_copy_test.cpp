@@ -1,4 +1,4 @@
-// The second copies of log entries and checkpoint pages, and the upgrade to their format.
+// The second copies of log entries and checkpoint pages.
 #include "unit/store/store_harness.h"
 
 namespace twinblock {
@@ -116,70 +116,7 @@ INSTANTIATE_TEST_SUITE_P(Faults, MetadataCopyTest,
                                           testing::Values(Damage::kUnreadable, Damage::kZeroed,
                                                           Damage::kFlipped)));
 
-TEST(FormatUpgrade, KeepsAllWritesThroughAPowerLossAtEachStep) {
-  StoreHarness harness(16 << 20);
-  harness.use_format_version_1();
-  harness.write_and_checkpoint();
-  harness.write({0, 1, 11});
-  ASSERT_EQ(harness.read_superblock().format_version, store::kFormatVersion);
-  std::vector<std::shared_ptr<sim::Disk>> images;
-  harness.disk->write_observer = [&] { images.push_back(harness.disk->clone()); };
-  ASSERT_TRUE(harness.simulation.run_task(harness.store->upgrade_format()).is_ok());
-  harness.write({1, 1, 12});
-  harness.simulation.run_for(1s);
-  harness.disk->write_observer = {};
-  EXPECT_EQ(harness.read_superblock().get_checkpoint_copy_count(), 2U);
-  for (const auto& image : images) {
-    harness.stop();
-    harness.disk = image;
-    harness.restart();
-    EXPECT_TRUE(harness.has_block(0, 11) && harness.has_block(1000, 10));
-  }
-}
-
-TEST(FormatUpgrade, CheckpointsTheWritesThatHaveOneCopy) {
-  StoreHarness harness(16 << 20);
-  harness.use_format_version_1();
-  harness.write({0, 1, 1});
-  harness.write({1, 1, 2});
-  ASSERT_TRUE(harness.simulation.run_task(harness.store->upgrade_format()).is_ok());
-  harness.simulation.run_for(1s);
-  harness.disk->make_unreadable(harness.read_superblock().geometry.get_zone_offset(1));
-  harness.restart();
-  EXPECT_TRUE(harness.has_block(0, 1));
-}
-
-TEST(FormatUpgrade, CopiesTheFirstRecordOfAnEmptyDrive) {
-  StoreHarness harness(16 << 20);
-  harness.use_format_version_1();
-  ASSERT_TRUE(harness.simulation.run_task(harness.store->put_record("key", "value")).is_ok());
-  ASSERT_TRUE(harness.simulation.run_task(harness.store->upgrade_format()).is_ok());
-  harness.simulation.run_for(5s);
-  harness.disk->make_unreadable(harness.read_superblock().geometry.get_zone_offset(1));
-  ASSERT_TRUE(harness.open().is_ok());
-  EXPECT_EQ(harness.store->get_records().at("key"), "value");
-}
-
-TEST(FormatUpgrade, LeavesTheRepairReserveOfADriveThatIsFullOfDiscards) {
-  StoreHarness harness(32 << 20);
-  harness.use_format_version_1();
-  harness.write_and_checkpoint();
-  for (uint32_t index = 0;; ++index) {
-    WriteRequest request;
-    for (uint32_t count = 0; count < 256; ++count)
-      request.add(index % 1024 * 512 + 2 * count, 1, 1, kRunZero);
-    if (!harness.try_write(request, {GroupId{2}, index / 1024}).is_ok()) break;
-  }
-  harness.should_upgrade_format = true;
-  harness.restart();
-  harness.simulation.run_for(5s);
-  EXPECT_TRUE(harness.try_write({1024, 16, 2}, kSegment, WriteClass::kRepair).is_ok());
-  Random random(1);
-  for (uint64_t version = 11; version < 2000; ++version)
-    ASSERT_TRUE(harness.try_write({static_cast<uint32_t>(random.draw_below(1024)), 1, version}).is_ok());
-}
-
-TEST(FormatUpgrade, KeepsTheSizeLimitOfRecords) {
+TEST(MetadataCopy, KeepsTheSizeLimitOfRecords) {
   StoreHarness harness(16 << 20, {}, kBlockSize);
   for (size_t size_bytes = 24 << 10; size_bytes <= 32 << 10; size_bytes += 256) {
     const std::string value(size_bytes - 1, 'x');

@@ -101,13 +101,6 @@ class StoreHarness {
     format();
   }
 
-  // Replaces the store with an empty one that has one copy of its log entries and of its checkpoint.
-  void use_format_version_1() {
-    stop();
-    disk->erase_content();
-    should_upgrade_format = false;
-    format();
-  }
   void format() {
     drive = disk->open(process);
     EXPECT_TRUE(
@@ -125,7 +118,7 @@ class StoreHarness {
     auto opened = simulation.run_task(open_block_store(process, *drive, options));
     if (!opened.is_ok()) return opened.get_status();
     store = std::move(*opened);
-    return should_upgrade_format ? simulation.run_task(store->upgrade_format()) : Status();
+    return {};
   }
   // After a power loss.
   void restart() {
@@ -155,6 +148,17 @@ class StoreHarness {
     return result.runs.size() == 1 && result.runs[0].version.major == version &&
            std::ranges::equal(result.data, make_block(block, version));
   }
+  // The major versions that read_versions() returns, after a check of their data.
+  std::vector<uint64_t> list_versions(uint32_t block) {
+    const auto versions = simulation.run_task(store->read_versions({kSegment, block, 1}));
+    std::vector<uint64_t> majors;
+    for (const RunBuffer& version : *versions) {
+      majors.push_back(version.runs.at(0).version.major);
+      EXPECT_TRUE(version.runs[0].has_flag(kRunZero) ||
+                  std::ranges::equal(version.data, make_block(block, majors.back())));
+    }
+    return majors;
+  }
   double get_metric(const std::string& name) const { return store::MetricValues(*store).get(name); }
 
   // Leaves blocks 0 to 1,023 with version 10 in map pages, and the cache empty.
@@ -174,7 +178,6 @@ class StoreHarness {
   sim::Process& process = simulation.add_process("target");
   std::shared_ptr<sim::Disk> disk;
   StoreOptions options;
-  bool should_upgrade_format = true;
   std::unique_ptr<Drive> drive;
   std::unique_ptr<BlockStore> store;
 };

@@ -1,4 +1,4 @@
-#include "unit/store/store_harness.h"
+#include "unit/store/stored_images.h"
 
 namespace twinblock {
 namespace {
@@ -7,7 +7,10 @@ namespace {
 class UnreadableSectorTest : public testing::TestWithParam<uint32_t>, public StoreHarness {
  public:
   UnreadableSectorTest() : StoreHarness(16 << 20) {
-    if (GetParam() == store::kFormatVersion) use_format_version_1();
+    if (GetParam() == store::kSingleCopyFormatVersion) {
+      load_image(*this, kSingleCopyRelease, "two_writes");
+      return;
+    }
     write({0, 1, 1});
     write({1, 1, 2});
     stop();
@@ -20,15 +23,16 @@ class UnreadableSectorTest : public testing::TestWithParam<uint32_t>, public Sto
   }
   uint64_t count_unknown_tails() const { return store->get_statistics().discarded_record_count; }
 
-  const uint64_t record_size = kBlockSize + (GetParam() == store::kFormatVersion ? 1 : 2) * kSectorSize;
+  const uint64_t record_size =
+      kBlockSize + (GetParam() == store::kSingleCopyFormatVersion ? 1 : 2) * kSectorSize;
 };
 
 // metadata_copy_test.cpp has these cases for the format with two copies.
 using UnreadableSingleCopyTest = UnreadableSectorTest;
 
 INSTANTIATE_TEST_SUITE_P(Formats, UnreadableSectorTest,
-                         testing::Values(store::kFormatVersion, store::kRedundantFormatVersion));
-INSTANTIATE_TEST_SUITE_P(Formats, UnreadableSingleCopyTest, testing::Values(store::kFormatVersion));
+                         testing::Values(store::kSingleCopyFormatVersion, store::kFormatVersion));
+INSTANTIATE_TEST_SUITE_P(Formats, UnreadableSingleCopyTest, testing::Values(store::kSingleCopyFormatVersion));
 
 TEST_P(UnreadableSectorTest, UnusedSectorOrOneSuperblockHasNoEffect) {
   for (const uint64_t offset_bytes :
@@ -65,8 +69,7 @@ TEST_P(UnreadableSectorTest, DataSectorAffectsOnlyItsBlock) {
   EXPECT_TRUE(has_block(1, 2));
 }
 
-// The checkpoint has no second copy and describes every block, so the store cannot open without it.
-TEST_P(UnreadableSingleCopyTest, EverySectorOfACheckpointedStoreAffectsOnlyItsContent) {
+TEST_P(UnreadableSectorTest, EverySectorOfACheckpointedStoreAffectsOnlyItsContent) {
   ASSERT_TRUE(open().is_ok());
   const SegmentId other_segment{kSegment.group_id, 1000};
   write({0, 1, 3}, other_segment);
@@ -83,10 +86,7 @@ TEST_P(UnreadableSingleCopyTest, EverySectorOfACheckpointedStoreAffectsOnlyItsCo
       stop();
       disk = original->clone();
       disk->make_unreadable(offset);
-      // This checkpoint fits in one sector.
-      const bool is_checkpoint = offset == store::get_offset_bytes(superblock.checkpoint_sector);
-      ASSERT_EQ(open().is_ok(), !is_checkpoint) << offset;
-      if (is_checkpoint) continue;
+      ASSERT_TRUE(open().is_ok()) << offset;
       affecting_sector_counts[0] += has_block(0, 1) ? 0 : 1;
       affecting_sector_counts[1] += has_block(1, 2) ? 0 : 1;
       affecting_sector_counts[2] += has_block(0, 3, other_segment) ? 0 : 1;

@@ -277,6 +277,11 @@ TEST_F(DriveTest, DeletesReplicaUnlessItHasANewerEpoch) {
 }
 
 TEST_F(DriveTest, BusyConnectionDoesNotStarveAnother) {
+  // The drive keeps the data of all writes, because none is settled.
+  crash_target(0);
+  targets[0]->disks[0] = simulation.create_disk("large-drive", 128 << 20);
+  start_target(0);
+  activate_epoch({{0}, {1}});
   targets[0]->disks[0]->faults.latency = 2ms;
   RawClient& busy_client = get_client(0, kWriter);
   RawRequest other_write = make_request(Opcode::kWrite, kOtherVolumeWriter);
