@@ -79,6 +79,26 @@ The test therefore measures a store alone, without overload, in both formats: 96
 deliver the same share of its store's throughput as the original bound required, 93.1%. That is 87.0 or 88.2% of the drives. The store alone must deliver 93%,
 and the cluster still 88.7%. The original 90% remains an open goal.
 
+## Shared volumes
+
+With equal bytes for each volume, the 64 writers of a shared volume divided one share. A stress test found it: on drives of 4 MB/s beside
+384 exclusive volumes, 115 of 146 shared writes timed out, and no exclusive write took over 0.9 s.
+
+`fair_share_test.cpp` runs that load, and its opposite: 64 shared writers beside one exclusive volume with 1 MiB in flight.
+
+| Division of the drive | Beside 384 volumes: slowest shared write | The exclusive volume's share beside one shared volume | Beside four, of 16 writers each |
+|---|---|---|---|
+| By volume | 115 timeouts | 50% | 20% |
+| By attachment | 1.1 s | 1.2%, 105 timeouts | 1.5%, 100 timeouts |
+| By attachment, at most 8 shares for a volume | 3.2 s | 11% | 3.0%, 91 timeouts |
+| Half by volume, half by attachment (chosen) | 1.4 s | 25% | 11% |
+
+The prototype divided by attachment, which only moves the timeouts to the other volumes. A cap is wrong for some number of volumes. The
+chosen division gives each volume and each attachment at least half of an equal share in any mix, and has no parameter. Without
+shared volumes it equals the first.
+
+On real processes, the slowest shared write went from 111 timeouts in 147 writes to 1.3 s. With one volume for each writer it is 1.0 s.
+
 ## Known weakness
 
 The rebuild's floor of 64 MiB/s per drive is outside the queue, so on a slower drive a copy competes with all volumes.

@@ -96,7 +96,8 @@ Task<> DataConnection::run_queued_request(DataRequest request, Replica& replica)
   request.data = data;
   const size_t size_bytes = header.opcode == Opcode::kRead ? get_max_reply_bytes(header) : data.size();
   const MemoryReservation reservation(*this, replica, size_bytes + request.runs.size() * sizeof(BlockRun));
-  FairQueue::Entry entry(get_queue(replica), header.range.segment.get_volume_id(), size_bytes);
+  FairQueue::Entry entry(get_queue(replica), header.range.segment.get_volume_id(), header.attachment_id,
+                         size_bytes);
   co_await entry.wait_for_grant();
   Replica* current_replica = shard_.find_replica(header);
   if (const Status status = admit_request(shard_, peer_, header, current_replica); !status.is_ok())

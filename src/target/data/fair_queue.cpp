@@ -1,5 +1,7 @@
 #include "target/data/fair_queue.h"
 
+#include <numeric>
+
 #include "base/simulation_hooks.h"
 
 namespace twinblock {
@@ -10,6 +12,7 @@ constexpr Duration kMaxStoreLatency = 100ms;
 constexpr int kMaxCommitLatencyPercent = 250;
 constexpr Duration kMaxGrowthLatency = 20ms;
 constexpr uint64_t kMaxLagBytes = 512 << 10;
+constexpr size_t kMaxIdleFlowCount = 16384;
 
 size_t get_cost_bytes(size_t size_bytes) { return kBlockSize + size_bytes; }
 
@@ -47,12 +50,21 @@ void FairQueue::Slot::record_latency(Duration latency, Duration commit_latency) 
   }
 }
 
-FairQueue::Entry::Entry(FairQueue& queue, VolumeId volume_id, size_t size_bytes)
-    : queue_(queue), volume_id_(volume_id), size_bytes_(size_bytes), turn_(queue.environment_) {
-  if (queue.entries_.empty()) queue.flows_.clear();
-  Flow& flow = queue.flows_[volume_id];
-  if (flow.entry_count++ == 0) ++queue.waiting_flow_count_;
-  flow.finish_time = std::max(flow.finish_time, queue.virtual_time_) + get_cost_bytes(size_bytes);
+FairQueue::Entry::Entry(FairQueue& queue, VolumeId volume_id, AttachmentId attachment_id, size_t size_bytes)
+    : queue_(queue),
+      volume_id_(volume_id),
+      attachment_id_(attachment_id),
+      size_bytes_(size_bytes),
+      grant_(queue.environment_) {
+  if (queue.entries_.empty() || queue.flows_.size() > queue.waiting_flow_count_ + kMaxIdleFlowCount)
+    std::erase_if(queue.flows_, [](const auto& entry) { return entry.second.entry_count == 0; });
+  Flow& flow = queue.flows_[attachment_id];
+  if (flow.entry_count++ == 0) {
+    ++queue.waiting_flow_count_;
+    ++queue.waiting_flow_counts_[volume_id];
+  }
+  flow.finish_time =
+      std::max(flow.finish_time, queue.virtual_time_) + queue.get_virtual_duration(volume_id, size_bytes);
   position_ = queue.entries_.emplace(flow.finish_time, this);
 }
 
@@ -61,18 +73,29 @@ FairQueue::Entry::~Entry() {
 }
 
 void FairQueue::Entry::leave_queue() {
-  if (--queue_.flows_.at(volume_id_).entry_count == 0) --queue_.waiting_flow_count_;
   queue_.entries_.erase(position_);
+  if (--queue_.flows_.at(attachment_id_).entry_count > 0) return;
+  --queue_.waiting_flow_count_;
+  if (--queue_.waiting_flow_counts_.at(volume_id_) == 0) queue_.waiting_flow_counts_.erase(volume_id_);
+}
+
+// The weights of all waiting flows add up to the number of waiting volumes.
+uint64_t FairQueue::get_virtual_duration(VolumeId volume_id, size_t size_bytes) const {
+  const double weight_by_volume = 1 / static_cast<double>(waiting_flow_counts_.at(volume_id));
+  const double weight_by_attachment =
+      static_cast<double>(waiting_flow_counts_.size()) / static_cast<double>(waiting_flow_count_);
+  return static_cast<uint64_t>(static_cast<double>(get_cost_bytes(size_bytes)) /
+                               std::midpoint(weight_by_volume, weight_by_attachment));
 }
 
 void FairQueue::start_first_entry() {
   const auto [finish_time, entry] = *entries_.begin();
-  virtual_time_ += get_cost_bytes(entry->size_bytes_) / waiting_flow_count_;
-  // The lag is a credit for the next volume that starts a backlog.
+  virtual_time_ += get_cost_bytes(entry->size_bytes_) / waiting_flow_counts_.size();
+  // The lag is a credit for the next flow that starts a backlog.
   if (finish_time > virtual_time_ + kMaxLagBytes) virtual_time_ = finish_time - kMaxLagBytes;
   entry->leave_queue();
   entry->slot_.emplace(*this, entry->size_bytes_);
-  entry->turn_.notify_one();
+  entry->grant_.notify_one();
 }
 
 void FairQueue::release_entries() {

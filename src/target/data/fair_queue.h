@@ -1,6 +1,7 @@
-// T8: shares one drive between volumes. The store serves requests in order, so it gets only a window of them,
-// and the others wait here. They leave in the order of fair queuing: each volume with a backlog
-// gets the same number of bytes, and a small request of any other volume is next.
+// T8: shares one drive. The store serves requests in order, so it gets only a window of them, and the others
+// wait here. They leave in the order of weighted fair queuing, with one flow for each attachment. Half of the
+// bytes are divided equally among the volumes with a backlog, and half among such attachments. So the writers
+// of a shared volume neither starve nor displace other volumes. A small request without a backlog is next.
 #pragma once
 
 #include <map>
@@ -30,10 +31,10 @@ class FairQueue {
     size_t running_bytes_;  // Of the queue, at the start of this request.
   };
 
-  // A waiting request. From its turn until its destruction it holds a slot.
+  // A waiting request. From its grant until its destruction it holds a slot.
   class Entry {
    public:
-    Entry(FairQueue& queue, VolumeId volume_id, size_t size_bytes);
+    Entry(FairQueue& queue, VolumeId volume_id, AttachmentId attachment_id, size_t size_bytes);
     Entry(const Entry&) = delete;
     Entry& operator=(const Entry&) = delete;
     ~Entry();
@@ -41,7 +42,7 @@ class FairQueue {
     // Precondition: the queue had no capacity at the construction, and nothing has suspended since.
     Waiter wait_for_grant() {
       TWINBLOCK_CHECK(!slot_);
-      return turn_.wait();
+      return grant_.wait();
     }
 
    private:
@@ -50,17 +51,18 @@ class FairQueue {
 
     FairQueue& queue_;
     VolumeId volume_id_;
+    AttachmentId attachment_id_;
     size_t size_bytes_;
     std::multimap<uint64_t, Entry*>::iterator position_;  // Valid until slot_ is set.
     std::optional<Slot> slot_;
-    WaitQueue turn_;
+    WaitQueue grant_;
   };
 
   explicit FairQueue(Environment& environment) : environment_(environment) {}
 
   // Whether a request may start without an entry.
   bool has_capacity() const { return running_bytes_ < window_bytes_ && entries_.empty(); }
-  // Gives every entry its turn, for a drive that refuses all requests.
+  // Grants every entry, for a drive that refuses all requests.
   void release_entries();
 
  private:
@@ -73,15 +75,18 @@ class FairQueue {
     size_t entry_count = 0;
   };
 
+  // The virtual time that a request of a waiting attachment of the volume takes.
+  uint64_t get_virtual_duration(VolumeId volume_id, size_t size_bytes) const;
   void start_first_entry();
 
   Environment& environment_;
   size_t window_bytes_ = kInitialWindowBytes;
   size_t running_bytes_ = 0;
-  Duration base_commit_latency_{};           // The lowest since the window was last at its minimum.
-  uint64_t virtual_time_ = 0;                // The bytes that a volume with a permanent backlog has been due.
+  Duration base_commit_latency_{};  // The lowest since the window was last at its minimum.
+  uint64_t virtual_time_ = 0;       // Rises by the bytes that a volume with a backlog is due on average.
   std::multimap<uint64_t, Entry*> entries_;  // By the virtual time at which they would finish.
-  std::map<VolumeId, Flow> flows_;           // Cleared when a backlog starts.
+  std::map<AttachmentId, Flow> flows_;
+  std::map<VolumeId, size_t> waiting_flow_counts_;  // Has no zero.
   size_t waiting_flow_count_ = 0;
 };
 

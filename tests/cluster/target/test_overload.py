@@ -2,6 +2,8 @@
 
 import contextlib
 
+import pytest
+
 from harness.filtered_drive import FilteredDrive
 from harness.history import History
 from harness.machine import get_memory_mib, get_stall_limit_seconds, wait_until
@@ -14,16 +16,22 @@ FLOOD_FLAGS = (
 
 
 @contextlib.contextmanager
-def start_flood(start_cluster, node_count):
-    """Yields the cluster, the history and recorder of the light writers, and the process of the flood."""
-    cluster = start_cluster(targets=len(TARGET_IDS), drive_size="1G")
+def start_with_limited_drives(start_cluster, target_ids, bits_per_second, **options):
+    cluster = start_cluster(targets=len(target_ids), drive_size="1G", **options)
     with contextlib.ExitStack() as cleanup:
-        cluster.kill(*TARGET_IDS)
-        for target_id in TARGET_IDS:
-            drive = FilteredDrive(cluster, target_id, ["rate"], ["rate=100M"])
+        cluster.kill(*target_ids)
+        for target_id in target_ids:
+            drive = FilteredDrive(cluster, target_id, ["rate"], [f"rate={bits_per_second}"])
             cleanup.callback(drive.detach_device)
         cluster.start()
         wait_until(lambda: not cluster.get_status()["problems"], "the targets")
+        yield cluster
+
+
+@contextlib.contextmanager
+def start_flood(start_cluster, node_count):
+    """Yields the cluster, the history and recorder of the light writers, and the process of the flood."""
+    with start_with_limited_drives(start_cluster, TARGET_IDS, "100M") as cluster:
         history = History(cluster, cluster.create_volume("light", size="4M"), block_count=60)
         recorder = history.start_recorder("writer", nodes=2, rate=5)
         flags = [*FLOOD_FLAGS, "--nodes", node_count, "--volumes", node_count]
@@ -53,3 +61,30 @@ def test_light_writes_get_their_share_from_the_start_of_a_flood(start_cluster):
         summary = recorder.stop_without_errors()
         # By T8, a small request waits only for the store's window, which is about 100 ms of work.
         assert summary["longest_stall_ms"] < 1000 * get_stall_limit_seconds(1)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("shared_volume_count", [1, 64])
+def test_64_shared_writers_do_not_starve_beside_exclusive_volumes(start_cluster, shared_volume_count):
+    """Each attachment has one write in flight. With 64 volumes, the control, each has a single writer."""
+    workload = {"nodes": 64, "rate": 0, "queue_depth": 1, "max_request_blocks": 1, "hot_fraction": 0}
+    workload |= {f"{kind}_weight": 0 for kind in ("read", "sector_write", "discard", "compare_and_write")}
+    with start_with_limited_drives(start_cluster, TARGET_IDS[:2], "32M", groups_per_volume=1) as cluster:
+
+        def create_history(prefix, volume_count, block_count):
+            size = f"{max(block_count // 256, 1)}M"
+            names = [cluster.create_volume(f"{prefix}-{index}", size) for index in range(volume_count)]
+            return History(cluster, *names, block_count=block_count)
+
+        exclusive_history = create_history("exclusive", 384, 4)
+        shared_history = create_history("shared", shared_volume_count, 4096 // shared_volume_count)
+        exclusive = exclusive_history.start_recorder(
+            "exclusive", mode="exclusive", volumes_per_node=6, **workload
+        )
+        # Longer than the IO timeout.
+        shared = shared_history.start_recorder("shared", volumes_per_node=1, seconds=15, **workload)
+        shared.process.wait()
+        shared.stop_without_errors(stall_goal_seconds=5)
+        summary = exclusive.stop_without_errors(stall_goal_seconds=5)
+        assert summary["longest_stall_ms"] > 200, "the drives were not saturated"
+        shared_history.check_linearizability()

@@ -22,7 +22,7 @@ class FairQueueTest : public testing::Test {
   // Completes the oldest request beside a backlog, and fills the window again.
   void complete_request(Duration latency) {
     {
-      const FairQueue::Entry waiting_request(queue_, VolumeId{1}, kRequestBytes);
+      const FairQueue::Entry waiting_request(queue_, VolumeId{1}, AttachmentId{1}, kRequestBytes);
       slots_.front().record_latency(latency, {});
     }
     slots_.pop_front();
