@@ -7,6 +7,7 @@
 #include <filesystem>
 
 #include "base/files.h"
+#include "config/host_validation.h"
 #include "config/local_cluster.h"
 #include "config/toml_reader.h"
 #include "protocol/names.h"
@@ -49,7 +50,7 @@ std::string get_host_name() {
 std::string read_cluster_keys(TomlReader& reader, ClusterConfig& config) {
   reader.require_keys({"managers", "credential"});
   reader.read_strings("managers", config.manager_addresses, validate_address);
-  reader.read_string("source_address", config.source_host);
+  reader.read_string("source_address", config.source_host, validate_ip_address);
   config.data_encryption = read_data_encryption(reader);
   std::string credential_path;
   reader.read_path("credential", credential_path);
@@ -73,8 +74,11 @@ Result<ClusterConfig> load_cluster_config(const std::string& path) {
   TomlReader reader(file_path);
   const std::string credential_path = read_cluster_keys(reader, config);
   TWINBLOCK_RETURN_IF_ERROR(reader.finish());
-  if (std::string host = get_environment_variable("TWINBLOCK_SOURCE_ADDRESS"); !host.empty())
+  if (std::string host = get_environment_variable("TWINBLOCK_SOURCE_ADDRESS"); !host.empty()) {
+    if (const Status status = validate_ip_address(host); !status.is_ok())
+      return make_error(status.get_code(), "TWINBLOCK_SOURCE_ADDRESS: {}", status);
     config.source_host = std::move(host);
+  }
   Result<Credential> credential = load_credential(credential_path);
   if (!credential.is_ok()) return credential.get_status();
   config.credential = std::move(*credential);

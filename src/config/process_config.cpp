@@ -6,6 +6,7 @@
 #include <cstdlib>
 
 #include "base/quoted_text.h"
+#include "config/host_validation.h"
 #include "config/toml_reader.h"
 #include "protocol/control_channel.h"
 #include "protocol/names.h"
@@ -36,11 +37,14 @@ void read_etcd_keys(TomlReader& reader, EtcdConfig& config) {
   reader.read_path("etcd.authority", config.authority_path);
   reader.read_path("etcd.certificate", config.certificate_path);
   reader.read_path("etcd.key", config.key_path);
-  reader.read_string("etcd.source_address", config.source_host);
+  reader.read_string("etcd.source_address", config.source_host, validate_ip_address);
 }
 
 Status validate_advertised_host(const std::string& host) {
-  if (!parse_address(host).is_ok()) return {};
+  if (is_wildcard_address(host))
+    return make_error(ErrorCode::kInvalidArgument, "clients cannot dial the wildcard address {}",
+                      quote_text(host));
+  if (!parse_address(host).is_ok()) return validate_host(host);
   return make_error(ErrorCode::kInvalidArgument, "{} has a port; omit it, as clients dial that of \"listen\"",
                     quote_text(host));
 }
@@ -56,7 +60,7 @@ void read_target_addresses(TomlReader& reader, TargetConfig& config) {
   const Result<HostAndPort> parsed = parse_address(address);
   if (!parsed.is_ok()) return;
   config.listen_address = *parsed;
-  if ((parsed->host == "0.0.0.0" || parsed->host == "::") && config.advertised_host.empty())
+  if (is_wildcard_address(parsed->host) && config.advertised_host.empty())
     reader.reject_key("listen", "a wildcard address requires the key \"advertised_host\"");
   if (parsed->port + config.shard_count - 1 > UINT16_MAX)
     reader.reject_key("listen", fmt::format("{} shards need as many consecutive ports", config.shard_count));

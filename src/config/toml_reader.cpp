@@ -16,6 +16,7 @@
 #include "base/files.h"
 #include "base/quoted_text.h"
 #include "base/size.h"
+#include "config/host_validation.h"
 
 namespace twinblock {
 
@@ -224,7 +225,10 @@ Status TomlReader::finish() {
   return state_->value_error;
 }
 
-Status validate_address(const std::string& address) { return parse_address(address).get_status(); }
+Status validate_address(const std::string& address) {
+  const Result<HostAndPort> parsed = parse_address(address);
+  return parsed.is_ok() ? validate_host(parsed->host) : parsed.get_status();
+}
 
 Status replace_toml_strings(const std::filesystem::path& path, const std::string& key,
                             const std::vector<std::string>& values) {
