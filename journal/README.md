@@ -45,6 +45,7 @@ One file for each design decision, with its options, figures and failed attempts
 - [Placement](decisions/placement.md)
 - [Recorded deletions and the owner of the metadata](decisions/recorded-deletions.md)
 - [Comparing and throttling in the copy](decisions/recovery-copy.md)
+- [Storms that feed themselves](decisions/request-storms.md)
 - [Resends and new writes that cannot be told apart](decisions/resend-evidence.md)
 - [Resent commands and late attach requests](decisions/resent-commands.md)
 - [Failed and resent writes in the front ends](decisions/resent-writes.md)
@@ -78,6 +79,7 @@ One file for each component, and one section for each defect: symptom, cause, fi
 - [Defects: placement and failure detection](defects/manager.md)
 - [Defects: metadata and elections](defects/metadata.md)
 - [Defects: commands, the API and configuration](defects/operations.md)
+- [Defects: addresses, resource limits and etcd](defects/platform.md)
 - [Defects: rejoin, repair and salvage](defects/recovery.md)
 - [Defects: the block store](defects/store.md)
 - [Defects: the target and its drives](defects/target.md)
