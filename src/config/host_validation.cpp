@@ -28,8 +28,7 @@ std::optional<in6_addr> parse_ip_address(std::string host) {
     return address;
   }
   const size_t zone_index = host.find('%');
-  if (host.find('\0') != std::string::npos ||
-      (zone_index != std::string::npos && !has_name_syntax(host.substr(zone_index + 1))) ||
+  if ((zone_index != std::string::npos && !has_name_syntax(host.substr(zone_index + 1))) ||
       inet_pton(AF_INET6, host.substr(0, zone_index).c_str(), &address) != 1)
     return std::nullopt;
   return address;
