@@ -96,8 +96,7 @@ uint8_t Export::get_foreign_flags(uint32_t attach_count) const {
                          volume.attach_count() == attach_count;
   // Only an exclusive attachment excludes other writers.
   if (!is_shared() && !is_read_only()) return was_alone ? 0 : WriteRecord::kObserved;
-  // The count stays 0 under a manager of release 1.0.0.
-  return was_alone && attach_count != 0 ? 0 : kConflictFlags;
+  return was_alone ? 0 : kConflictFlags;
 }
 
 bool Export::is_harmless(const WriteRecord& record) const {

@@ -7,11 +7,11 @@
 
 #include "client/io/attachment.h"
 #include "frontend/cancelled_requests.h"
-#include "frontend/client_process_watcher.h"
 #include "frontend/held_requests.h"
 #include "frontend/operation_gate.h"
+#include "frontend/resend/client_process_watcher.h"
+#include "frontend/resend/write_table.h"
 #include "frontend/volume_state_query.h"
-#include "frontend/write_table.h"
 
 namespace twinblock {
 

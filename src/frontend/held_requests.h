@@ -3,7 +3,7 @@
 #include <map>
 
 #include "client/io/attachment.h"
-#include "frontend/write_table.h"
+#include "frontend/resend/write_table.h"
 #include "protocol/frontend.pb.h"
 
 namespace twinblock {

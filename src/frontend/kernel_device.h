@@ -23,8 +23,6 @@ class KernelDevice {
   virtual Task<Status> create(std::shared_ptr<Export> exported) = 0;
   // Continues the device of an earlier process. Fails with kNotFound if it no longer exists.
   virtual Task<Status> recover(std::shared_ptr<Export> exported, bool is_planned_restart) = 0;
-  // Makes recover() fail the writes that the kernel holds. A device on a Connection aborts with that.
-  virtual void abort_queued_writes() {}
   // Fails the IO that the kernel holds. Succeeds if the device no longer exists.
   virtual Task<Status> remove() = 0;
   // Starts no further request, and completes the started ones. A device on a Connection drains with that.

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "client/io/attachment.h"
-#include "frontend/write_table.h"
+#include "frontend/resend/write_table.h"
 #include "io/synchronization.h"
 
 namespace twinblock {

@@ -2,12 +2,22 @@
 
 import os
 import signal
+import subprocess
 from pathlib import Path
 
 import nbd
 
 from harness.machine import wait_until
-from pipelined_nbd_support import DISCONNECT, FLUSH, MIB, NEW_BLOCK, OLD_BLOCK, READ, PipelinedNbdClient
+from pipelined_nbd_support import (
+    DISCONNECT,
+    FLUSH,
+    MIB,
+    NEW_BLOCK,
+    OLD_BLOCK,
+    READ,
+    PipelinedNbdClient,
+    abandon_write,
+)
 
 
 def read_and_overwrite(server):
@@ -50,6 +60,16 @@ def start_nbd_server(cluster, daemon, program, nbdkit_parameters=("export=volume
     wait_until(pid_path.exists, program)
     server.socket_path = path
     return server
+
+
+def abandon_write_behind_nbdkit(cluster, daemon, data, export_name="volume"):
+    """Leaves a record without an interruption, so the next export keeps the name."""
+    server = start_nbd_server(cluster, daemon, "nbdkit", [f"export={export_name}"])
+    abandon_write(server.socket_path, data)
+    command = ["ss", "--unix", "--processes"]
+    wait_until(
+        lambda: f"pid={server.pid}," not in subprocess.check_output(command, text=True), "the disconnect"
+    )
 
 
 def kill_during_planned_restart(cluster, daemon, process):

@@ -236,6 +236,7 @@ class ResendingAttachment:
         self.has_compare_and_write = self.protocol == "nvme"
         self.pid, self.lock, self.queues = os.getpid(), threading.Lock(), []
         self.queue = self.connect_to_server()
+        self.sector_size = self.queue.sector_size
         for kind in ("read", "write", "discard", "compare_and_write"):
             setattr(self, kind, functools.partial(self.execute_request, kind))
         signal.signal(signal.SIGUSR1, lambda *_: self.queue.close())
@@ -247,7 +248,7 @@ class ResendingAttachment:
         else:
             self.queues = [NvmeQueue(int(self.address), self.name, 0, 0xFFFF)]
             self.queues.append(self.queues[0].connect_io_queue())
-            self.queues[1].reuses_request_ids = True
+        self.queues[-1].reuses_request_ids = True
         return self.queues[-1]
 
     def open_queue(self):
@@ -268,7 +269,7 @@ class ResendingAttachment:
     def detach(self):
         for queue in self.queues:
             queue.close()
-            # Frees the socket, which the daemon could take for a proxy's. Threads may still use its number.
+            # Frees the socket. Threads may still use its number.
             with open(os.devnull) as null_file:
                 os.dup2(null_file.fileno(), queue.connection.fileno(), inheritable=False)
         return False

@@ -14,6 +14,7 @@ class MemoryAttachment final : public Attachment {
   MemoryAttachment(Environment& environment, const std::string& name, size_t size_bytes,
                    pb::AttachmentMode mode)
       : environment_(environment), mode_(mode) {
+    if (mode == pb::ATTACHMENT_MODE_SHARED) state_.set_total_attachment_count(2);  // Another node may write.
     state_.mutable_volume()->set_name(name);
     state_.mutable_volume()->set_uuid("0123456789abcdef");
     resize(size_bytes);

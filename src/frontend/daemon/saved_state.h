@@ -11,8 +11,8 @@
 
 namespace twinblock {
 
-// Version 1 lacks the write records and the fields that frontend.proto marks.
-constexpr uint32_t kDaemonStateVersion = 2;
+// frontend.proto marks the fields that each version has added.
+constexpr uint32_t kDaemonStateVersion = 3;
 
 // $TWINBLOCK_STATE_DIRECTORY; else /run/twinblock for root, and $XDG_RUNTIME_DIR/twinblock for others.
 std::filesystem::path get_default_state_directory();

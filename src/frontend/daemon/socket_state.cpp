@@ -18,7 +18,7 @@ std::optional<std::string> find_socket_conflict(const DaemonOptions& options, co
       options.has_control_socket
           ? state.nbd_socket_path() == std::filesystem::absolute(get_nbd_socket_path(options))
           : !state.nbd_socket_path().empty();
-  if (!options.nbd_socket_path.empty() && !is_named_by_state && state.format_version() != 1) {
+  if (!options.nbd_socket_path.empty() && !is_named_by_state) {
     return fmt::format("did not keep its state in {}", options.state_directory.string());
   }
   for (const pb::ExportRecord& record : state.exports()) {
@@ -55,10 +55,7 @@ Status check_socket_owner(const DaemonOptions& options, const DaemonPlatform& pl
 }
 
 // Only the absence of a socket file that a daemon is known to have left is the operator's statement.
-bool was_socket_removed(const DaemonOptions& options, const DaemonPlatform& platform,
-                        const pb::DaemonState& state) {
-  if (state.format_version() == 1)  // It has no path, but SOCKET.state implies one.
-    return !options.has_control_socket && !platform.has_socket_file(get_nbd_socket_path(options));
+bool was_socket_removed(const DaemonPlatform& platform, const pb::DaemonState& state) {
   return !state.nbd_socket_path().empty() && state.nbd_socket_id() != 0 &&
          !platform.has_socket_file(state.nbd_socket_path());
 }
@@ -78,7 +75,7 @@ void remove_nbd_clients(const DaemonOptions& options, DaemonPlatform& platform, 
 
 // Connections are not saved, so a crash may have interrupted a client of any export.
 void mark_nbd_clients_interrupted(pb::DaemonState& state) {
-  if (state.nbd_socket_path().empty() && state.format_version() != 1) return;
+  if (state.nbd_socket_path().empty()) return;
   for (pb::ExportRecord& record : *state.mutable_exports()) {
     if (!record.nbd_export_name().empty()) record.set_nbd_client_loss(pb::NBD_CLIENT_LOSS_INTERRUPTED);
   }
@@ -115,7 +112,7 @@ Status select_resumed_state(const DaemonOptions& options, DaemonPlatform& platfo
   if (!state.is_drained()) {
     if (is_rule_enabled(ProtocolRule::kF3SocketOwner))
       TWINBLOCK_RETURN_IF_ERROR(check_socket_owner(options, platform, state));
-    if (was_socket_removed(options, platform, state)) remove_nbd_clients(options, platform, state);
+    if (was_socket_removed(platform, state)) remove_nbd_clients(options, platform, state);
     mark_nbd_clients_interrupted(state);
     if (!options.has_control_socket && !platform.has_socket_file(get_nbd_socket_path(options)))
       remove_exports(state);

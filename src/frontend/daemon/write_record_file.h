@@ -4,7 +4,7 @@
 
 #include <filesystem>
 
-#include "frontend/write_table.h"
+#include "frontend/resend/write_table.h"
 
 namespace twinblock {
 

@@ -124,14 +124,9 @@ class UblkDevice final : public LinuxDevice {
       }
     }
     TWINBLOCK_CO_RETURN_IF_ERROR(start_queue(std::move(exported)));
-    queue_->set_aborting_writes(aborts_queued_writes_);
     TWINBLOCK_CO_RETURN_IF_ERROR(co_await run_command("recover", kEndRecovery));
-    if (aborts_queued_writes_) TWINBLOCK_CO_RETURN_IF_ERROR(co_await drain_queue());
-    queue_->set_aborting_writes(false);
     co_return {};
   }
-
-  void abort_queued_writes() override { aborts_queued_writes_ = true; }
 
   Task<Status> remove() override {
     if (!index_) co_await find_interrupted_device();
@@ -224,7 +219,6 @@ class UblkDevice final : public LinuxDevice {
 
   ublksrv_ctrl_dev_info information_{};
   ublk_params parameters_{};
-  bool aborts_queued_writes_ = false;
   std::unique_ptr<UblkQueue> queue_;
 };
 

@@ -75,7 +75,7 @@ void UblkQueue::start_requests() {
   while (const std::optional<UblkRing::Completion> completion = ring_.take_completion()) {
     if (completion->result == UBLK_IO_RES_OK) {
       ExportRequest request(session_, completion->tag);
-      if (was_access_lost || is_aborting_writes_) request.abort_writes();
+      if (was_access_lost) request.abort_writes();
       requests_.spawn(execute_request(completion->tag, std::move(request)));
     } else if (completion->result != UBLK_IO_RES_ABORT) {
       spdlog::error("ublk command for {} failed: {}", session_.get_export().get_name(),

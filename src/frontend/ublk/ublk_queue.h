@@ -19,8 +19,6 @@ class UblkQueue final : private ExportSession::Transport {
   // Completes the started requests, except those that wait for the volume's limit. The kernel reissues the
   // others to the next process.
   Task<> drain();
-  // Meanwhile, each write that arrives fails with a reservation conflict.
-  void set_aborting_writes(bool is_aborting) { is_aborting_writes_ = is_aborting; }
   void mark_device_deleted() { channel_.mark_device_deleted(); }
 
  private:
@@ -36,7 +34,6 @@ class UblkQueue final : private ExportSession::Transport {
   ExportSession session_;
   UblkChannel channel_;
   UblkRing& ring_ = channel_.get_ring();
-  bool is_aborting_writes_ = false;
   size_t request_count_ = 0;
   Callback submission_{[this] { submit_commands(); }};
   Timer retry_timer_{submission_};

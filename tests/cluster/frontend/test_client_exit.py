@@ -7,17 +7,15 @@ import signal
 import socket
 import subprocess
 import sys
-import time
 from types import SimpleNamespace
 
 import pytest
 
 from frontend_support import HOST_NQN, Daemon
-from harness.known_issue import expect_defect, known_issue
 from harness.machine import REPOSITORY_DIRECTORY, wait_until
 from nvme_queue_support import connect_queues, get_nvme_endpoint, serve_nvme
-from pipelined_nbd_support import NEW_BLOCK, OLD_BLOCK, PipelinedNbdClient, abandon_write
-from resend_support import kill_during_planned_restart, read_and_overwrite, wait_for_record_removal
+from pipelined_nbd_support import MIB, NEW_BLOCK, OLD_BLOCK, PipelinedNbdClient, abandon_write
+from resend_support import kill_during_planned_restart, read_and_overwrite
 
 
 @pytest.fixture
@@ -44,8 +42,13 @@ def start_program(cluster, *statements):
 
 
 @pytest.mark.parametrize("event", ["none", "crash", "restart"])
-def test_unread_write_of_a_program_can_be_repeated_after_its_exit(cluster, daemon, event):
-    program = start_program(cluster, f"abandon_write('{daemon.socket_path}', OLD_BLOCK)")
+@pytest.mark.parametrize("uses_libnbd", [False, True])
+def test_unread_write_can_be_repeated_only_after_the_exit_of_a_known_client(
+    cluster, daemon, event, uses_libnbd
+):
+    program = start_program(
+        cluster, f"if {uses_libnbd}: import nbd", f"abandon_write('{daemon.socket_path}', OLD_BLOCK)"
+    )
     if event == "crash":
         daemon.process.kill()
         daemon.start()
@@ -54,7 +57,7 @@ def test_unread_write_of_a_program_can_be_repeated_after_its_exit(cluster, daemo
     client = read_and_overwrite(daemon)
     assert client.write_bytes(OLD_BLOCK) == errno.EIO
     program.kill()
-    assert client.write_bytes(OLD_BLOCK) == 0
+    assert client.write_bytes(OLD_BLOCK) == (0 if uses_libnbd else errno.EIO)
 
 
 @pytest.mark.parametrize(
@@ -97,24 +100,33 @@ def test_exit_of_a_parent_confirms_no_write_of_its_child(cluster, daemon):
     assert PipelinedNbdClient(daemon.socket_path, export_name).write_bytes(OLD_BLOCK) == 0
 
 
-def test_nbd_program_that_has_read_its_reply_leaves_no_record(cluster, daemon):
-    start_program(cluster, f"PipelinedNbdClient('{daemon.socket_path}').write_bytes(OLD_BLOCK)")
-    assert read_and_overwrite(daemon).write_bytes(OLD_BLOCK) == 0
+@pytest.mark.parametrize("nbd_peers", ["auto", "direct", "relay"])
+@pytest.mark.parametrize("uses_libnbd", [False, True])
+def test_read_reply_counts_only_for_a_direct_client(cluster, nbd_peers, uses_libnbd):
+    server = cluster.serve(cluster.create_volume("volume"), nbd_peers=nbd_peers)
+    write = f"PipelinedNbdClient('{server.socket_path}').write_bytes(OLD_BLOCK)"
+    start_program(cluster, f"if {uses_libnbd}: import nbd", write)
+    is_direct = uses_libnbd if nbd_peers == "auto" else nbd_peers == "direct"
+    assert read_and_overwrite(server).write_bytes(OLD_BLOCK) == (0 if is_direct else errno.EIO)
 
 
-def test_nvme_program_that_has_read_its_completion_leaves_no_record(cluster):
-    cluster.create_volume("volume")
-    server = serve_nvme(cluster)
-    start_program(
-        cluster,
-        f"server = types.SimpleNamespace(port={server.port}, subsystem_nqn='{server.subsystem_nqn}')",
-        "queues = connect_queues(server)",
-        "queues[1].write(0, OLD_BLOCK)",
-    )
-    # Until its delayed ACK, the completion counts as undelivered.
-    wait_for_record_removal(server.socket_path.with_suffix(".sock.state"))
+@pytest.mark.parametrize("reuses_id", [False, True])
+def test_only_a_reused_command_id_confirms_the_completion_of_an_nvme_program(cluster, reuses_id):
+    server = serve_nvme(cluster, cluster.create_volume("volume"))
+    _, queue = connect_queues(server)
+    queue.reuses_request_ids = reuses_id
+    assert queue.write(0, OLD_BLOCK)[0] == queue.read(MIB, len(OLD_BLOCK))[0] == "ok"
     read_and_overwrite(server)
-    assert connect_queues(server)[1].write(0, OLD_BLOCK)[0] == "ok"
+    assert (connect_queues(server)[1].write(0, OLD_BLOCK)[0] == "ok") == reuses_id
+
+
+def test_libnbd_client_that_exits_after_its_handshake_is_classified(daemon):
+    """An unclassified peer would count as a relay, whose close changes the name of the next export."""
+    program = "import nbd, os, sys; handle = nbd.NBD(); handle.connect_uri(sys.argv[1]); os._exit(0)"
+    for _ in range(10):
+        subprocess.run([sys.executable, "-c", program, daemon.get_uri("volume")], check=True)
+    daemon.run("detach", "volume")
+    assert daemon.attach("volume")["nbd_export"] == "volume"
 
 
 def test_client_whose_mappings_cannot_be_read_stalls_no_export(cluster, daemon, exit_stack):
@@ -163,9 +175,12 @@ def test_last_write_of_a_killed_emulator_can_be_repeated(cluster, daemon, exit_s
     assert read_and_overwrite(daemon).write_bytes(OLD_BLOCK) == 0
 
 
-def test_emulator_that_has_started_an_nbd_server_confirms_nothing(cluster, daemon, exit_stack):
+@pytest.mark.parametrize("has_restart", [False, True])
+def test_emulator_that_has_started_an_nbd_server_confirms_nothing(cluster, daemon, exit_stack, has_restart):
     path = cluster.work_directory / "server.sock"
     emulator = start_emulator(cluster, daemon, exit_stack)
+    if has_restart:
+        daemon.restart("planned")
     emulator.execute_command("nbd-server-start", {"addr": {"type": "unix", "data": {"path": str(path)}}})
     emulator.execute_command("nbd-server-add", {"device": "volume", "writable": True})
     abandon_write(path, OLD_BLOCK)
@@ -174,17 +189,19 @@ def test_emulator_that_has_started_an_nbd_server_confirms_nothing(cluster, daemo
     assert PipelinedNbdClient(daemon.socket_path).write_bytes(OLD_BLOCK) == errno.EIO
 
 
-def test_write_of_a_program_that_exits_during_a_restart_can_be_repeated(cluster):
+def test_write_of_a_known_client_that_exits_during_a_restart_can_be_repeated(cluster):
     daemon = Daemon(cluster)
     daemon.attach(cluster.create_volume("volume"), mode="shared")
     program = start_program(
-        cluster, f"client = PipelinedNbdClient('{daemon.socket_path}')", "client.write_bytes(OLD_BLOCK)"
+        cluster,
+        "import nbd",
+        f"client = PipelinedNbdClient('{daemon.socket_path}')",
+        "client.write_bytes(OLD_BLOCK)",
     )
     kill_during_planned_restart(cluster, daemon, program)
     assert read_and_overwrite(daemon).write_bytes(OLD_BLOCK) == 0
 
 
-@known_issue("the exit of the connecting process confirms the writes of a child that inherited its socket")
 def test_resend_of_a_child_replaces_no_write_after_the_exit_of_its_parent(cluster, daemon, exit_stack):
     parent = start_program(
         cluster,
@@ -201,12 +218,9 @@ def test_resend_of_a_child_replaces_no_write_after_the_exit_of_its_parent(cluste
     parent.kill()
     client.write_bytes(OLD_BLOCK)  # The daemon cannot tell it from the child's resend.
     data = client.read_bytes()
-    with expect_defect():
-        assert data == NEW_BLOCK
+    assert data == NEW_BLOCK
 
 
-# Not strict: on a loaded machine, the daemon may identify few of the connections in time.
-@known_issue("the first write of each connection inspects all descriptors of its process", False)
 def test_first_writes_of_many_connections_cost_about_as_much_as_later_ones(cluster, daemon):
     program = start_program(
         cluster,
@@ -221,19 +235,10 @@ def test_first_writes_of_many_connections_cost_about_as_much_as_later_ones(clust
         "os.write(1, b'%d %d ' % (times[1] - times[0], times[2] - times[1]))",
     )
     first_time, later_time = map(int, program.stdout_path.read_text().split()[:2])
-    with expect_defect():
-        assert first_time <= 3 * later_time + 10
+    assert first_time <= 3 * later_time + 10
 
 
-# Not strict: the daemon takes the highest process id, which is the host's if the ids have wrapped around.
-@pytest.mark.parametrize(
-    "variant",
-    [
-        "plain",
-        "libnbd",
-        pytest.param("setsid", marks=known_issue("a child in another session counts as the host", False)),
-    ],
-)
+@pytest.mark.parametrize("variant", ["plain", "libnbd", "setsid"])
 def test_exit_of_a_child_confirms_no_write_of_an_nvme_host(cluster, monkeypatch, variant):
     monkeypatch.setattr("queues.HOST_NQN", HOST_NQN)
     daemon = Daemon(cluster)
@@ -252,7 +257,6 @@ def test_exit_of_a_child_confirms_no_write_of_an_nvme_host(cluster, monkeypatch,
     child_id = int(host.stdout_path.read_text().split()[0])
     try:
         daemon.run("daemon", "restart")
-        time.sleep(1)  # The daemon identifies the host.
         client = read_and_overwrite(daemon)
     finally:
         os.kill(child_id, signal.SIGKILL)
@@ -261,5 +265,4 @@ def test_exit_of_a_child_confirms_no_write_of_an_nvme_host(cluster, monkeypatch,
     queues = connect_queues(server)
     queues[1].write(0, OLD_BLOCK)
     data = client.read_bytes()
-    with expect_defect():
-        assert data == NEW_BLOCK
+    assert data == NEW_BLOCK

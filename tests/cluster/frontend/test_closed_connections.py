@@ -3,12 +3,12 @@
 import re
 import socket
 import struct
+import time
 from pathlib import Path
 
 import pytest
 
 from frontend_support import Daemon
-from harness.known_issue import expect_defect, known_issue
 from harness.machine import wait_until
 from nvme_queue_support import NvmeQueue, connect_queues, serve_nvme
 from pipelined_nbd_support import BLOCK_SIZE, DISCONNECT, MIB, NEW_BLOCK, OLD_BLOCK, READ, PipelinedNbdClient
@@ -93,13 +93,8 @@ def test_closed_queue_of_a_remote_nvme_host_replaces_no_later_write(cluster):
     assert count_writes_replaced_by_closed_queues(cluster, is_remote=True) == 0
 
 
-@known_issue("the close of an NVMe queue is not seen while the network or a proxy delays its FIN")
-def test_nvme_write_that_arrives_before_a_delayed_fin_replaces_no_later_write(cluster):
-    other = cluster.serve(cluster.create_volume("volume"), node="other", mode="shared")
-    writer = PipelinedNbdClient(other.socket_path)
-    server = serve_nvme(cluster, mode="shared")
-    proxy = start_proxy(cluster, "TCP-LISTEN:4421,bind=127.0.0.1", f"TCP:127.0.0.1:{server.port}")
-    _, queue = connect_queues(server, 4421)
+def send_write_and_delay_close(server, proxy, queue):
+    """Leaves `server` paused with an unread write of two blocks, and `proxy` with the close."""
     server.pause()
     queue.send_bytes(queue.encode_command(100, 1, queue.encode_range(0, 2 * BLOCK_SIZE), OLD_BLOCK * 2))
     unread_bytes = 72 + 2 * BLOCK_SIZE
@@ -107,12 +102,45 @@ def test_nvme_write_that_arrives_before_a_delayed_fin_replaces_no_later_write(cl
     wait_until(lambda: re.search(row, Path("/proc/net/tcp").read_text()), "the arrival of the command")
     proxy.pause()
     queue.close()
+
+
+@pytest.mark.parametrize("waits_for_expiry", [False, True])
+def test_nvme_write_before_a_delayed_close_lands_only_until_its_controller_expires(cluster, waits_for_expiry):
+    """Not promised: the order of another host's write that does not wait for the expiry."""
+    other = cluster.serve(cluster.create_volume("volume"), node="other", mode="shared")
+    writer = PipelinedNbdClient(other.socket_path)
+    server = serve_nvme(cluster, mode="shared")
+    proxy = start_proxy(cluster, "TCP-LISTEN:4421,bind=127.0.0.1", f"TCP:127.0.0.1:{server.port}")
+    admin_queue, queue = connect_queues(server, 4421)
+    if waits_for_expiry:
+        set_features, keep_alive_feature, timeout_ms = 0x09, 0x0F, 1000
+        assert admin_queue.execute_command(set_features, (keep_alive_feature, timeout_ms, 0))[0] == "ok"
+    send_write_and_delay_close(server, proxy, queue)
+    if waits_for_expiry:
+        time.sleep(timeout_ms / 1000 + 4)
     assert writer.write_bytes(NEW_BLOCK) == 0
     server.resume()
-    wait_until(lambda: writer.read_bytes(offset_bytes=BLOCK_SIZE) == OLD_BLOCK, "the write")
-    data = writer.read_bytes()
-    with expect_defect():
-        assert data == NEW_BLOCK
+    if waits_for_expiry:
+        wait_until(lambda: admin_queue.error, "the end of the controller")
+        assert PipelinedNbdClient(server.socket_path).read_bytes(2 * BLOCK_SIZE) == NEW_BLOCK + bytes(
+            BLOCK_SIZE
+        )
+    else:
+        wait_until(lambda: writer.read_bytes(offset_bytes=BLOCK_SIZE) == OLD_BLOCK, "the write")
+
+
+def test_delayed_nvme_write_does_not_follow_a_write_of_the_same_host(cluster):
+    server = serve_nvme(cluster, cluster.create_volume("volume"))
+    proxy = start_proxy(cluster, "TCP-LISTEN:4421,bind=127.0.0.1", f"TCP:127.0.0.1:{server.port}")
+    _, old_queue = connect_queues(server, 4421)
+    proxy.pause()
+    old_queue.send_bytes(old_queue.encode_command(100, 1, old_queue.encode_range(0, BLOCK_SIZE), OLD_BLOCK))
+    old_queue.close()
+    _, queue = connect_queues(server)
+    assert queue.write(0, NEW_BLOCK)[0] == "ok"
+    proxy.resume()
+    proxy.wait()
+    assert queue.read(0, BLOCK_SIZE) == ("ok", NEW_BLOCK)
 
 
 def test_write_before_a_disconnect_and_a_half_close_is_executed(daemon):

@@ -1,33 +1,42 @@
-"""A node daemon that replaces an earlier release, whose saved state lacks facts that later rules need."""
+"""A node daemon that replaces one of the previous release."""
 
 import contextlib
+import errno
 import os
 import signal
 import struct
+from types import SimpleNamespace
 
 import nbd
 import pytest
 
-from frontend_support import Daemon, connect_nbd
-from harness.known_issue import expect_defect, known_issue
+from frontend_support import Daemon, connect_nbd, run_program
 from harness.machine import TWINBLOCK, wait_until
-from harness.releases import all_releases
+from harness.releases import PREVIOUS_TWINBLOCK, needs_previous_release
 from nvme_queue_support import connect_queues, serve_nvme
 from operations_support import assert_refused
-from resend_support import start_write, wait_for_reply
+from pipelined_nbd_support import MIB, READ, PipelinedNbdClient, abandon_write
+from resend_support import (
+    kill_during_planned_restart,
+    read_and_overwrite,
+    start_nbd_server,
+    start_write,
+    wait_for_record_removal,
+    wait_for_reply,
+)
 from upgrade_support import install_binary, is_upgraded, upgrade_daemon
 
-pytestmark = all_releases
+pytestmark = needs_previous_release
 
 OLD_BLOCK, NEW_BLOCK = b"o" * 4096, b"n" * 4096
 NODE_HOST = "127.4.0.1"
 
 
 @pytest.fixture(autouse=True)
-def previous_release(cluster, release_directory):
+def previous_release(cluster):
     for name in ("first", "second"):
         cluster.create_volume(name)
-    install_binary(cluster, release_directory / "twinblock")
+    install_binary(cluster, PREVIOUS_TWINBLOCK)
 
 
 @pytest.mark.parametrize("restart_kind", ["planned", "crash"])
@@ -60,8 +69,14 @@ def test_queued_write_does_not_outlast_a_reservation_during_the_reload(cluster):
     register, acquire, release, write_exclusive = 0x0D, 0x11, 0x15, (1 << 8, 0, 0)
     assert queue.execute_command(register, (0, 0, 0), struct.pack("<QQ", 0, 1))[0] == "ok"
 
-    cluster.network.cut([NODE_HOST], ["127.1.0.0/16"])
+    # The restart starts only if a manager is reachable. An unread reply then prolongs its drain.
+    blocking_client = PipelinedNbdClient(server.socket_path, "first")
+    blocking_client.send_request(READ, 0, 32 * MIB)
+    blocking_client.wait_for_unread_replies()
     os.kill(server.pid, signal.SIGUSR1)
+    wait_until(lambda: "restarting" in server.stderr_path.read_text(), "the start of the drain")
+    cluster.network.cut([NODE_HOST], ["127.1.0.0/16"])
+    assert blocking_client.receive_reply()[0] == 0
     wait_until(lambda: is_upgraded(server.pid), "the new program")
     cookie = start_write(handle, OLD_BLOCK)
     assert queue.execute_command(acquire, write_exclusive, struct.pack("<QQ", 1, 0))[0] == "ok"
@@ -73,7 +88,6 @@ def test_queued_write_does_not_outlast_a_reservation_during_the_reload(cluster):
     assert queue.read(0, 4096) == ("ok", NEW_BLOCK)
 
 
-@known_issue("a planned upgrade does not know the NBD clients that an earlier release had disconnected")
 def test_client_interrupted_before_the_upgrade_reaches_no_later_writable_export(cluster):
     daemon = Daemon(cluster)
     daemon.attach("first")
@@ -89,5 +103,46 @@ def test_client_interrupted_before_the_upgrade_reaches_no_later_writable_export(
     with contextlib.suppress(nbd.Error):
         connect_nbd(daemon.get_uri("first")).pwrite(OLD_BLOCK, 0)
     block = new_handle.pread(len(NEW_BLOCK), 0)
-    with expect_defect():
-        assert block == NEW_BLOCK
+    assert block == NEW_BLOCK
+
+
+@pytest.mark.parametrize("restart_kind", ["planned", "crash"])
+def test_write_record_of_the_previous_release_stops_a_resend(cluster, restart_kind):
+    daemon = Daemon(cluster)
+    daemon.attach(cluster.create_volume("volume"))
+    abandon_write(daemon.socket_path, OLD_BLOCK)
+    read_and_overwrite(daemon)
+    upgrade_daemon(daemon, restart_kind)
+    client = PipelinedNbdClient(daemon.socket_path)
+    assert client.write_bytes(OLD_BLOCK) == errno.EIO
+    assert client.read_bytes() == NEW_BLOCK
+
+
+def test_libnbd_client_stays_direct(cluster):
+    daemon = Daemon(cluster)
+    daemon.attach("first", mode="shared")
+    handle = connect_nbd(daemon.get_uri("first"))
+    handle.pwrite(OLD_BLOCK, 0)
+    upgrade_daemon(daemon, "planned")
+    handle.pwrite(NEW_BLOCK, 4096)
+    wait_for_record_removal(daemon.state_directory)
+
+
+def test_nbdkit_that_exits_during_the_upgrade_confirms_nothing(cluster):
+    daemon = Daemon(cluster)
+    daemon.attach(cluster.create_volume("volume"))
+    server = start_nbd_server(cluster, daemon, "nbdkit", ["export=volume", "shared=true"])
+    abandon_write(server.socket_path, OLD_BLOCK)
+    install_binary(cluster, TWINBLOCK)
+
+    def has_unread_request():
+        rows = run_program("ss", "--unix", "--processes").splitlines()
+        return any(f"pid={server.pid}," in row and row.split()[3] != "0" for row in rows)
+
+    def disconnect_and_kill():
+        server.popen.terminate()
+        wait_until(has_unread_request, "NBD_CMD_DISC")
+        server.kill()
+
+    kill_during_planned_restart(cluster, daemon, SimpleNamespace(kill=disconnect_and_kill))
+    assert read_and_overwrite(daemon).write_bytes(OLD_BLOCK) == errno.EIO

@@ -12,11 +12,16 @@ import nbd
 import pytest
 
 from frontend_support import Daemon, connect_nbd, make_fio_command, run_program
-from harness.known_issue import expect_defect, known_issue
 from harness.machine import TWINBLOCK, wait_until
 from operations_support import assert_refused
 from pipelined_nbd_support import DISCONNECT, OLD_BLOCK, PipelinedNbdClient
-from resend_support import kill_during_planned_restart, read_and_overwrite, start_nbd_server, start_proxy
+from resend_support import (
+    abandon_write_behind_nbdkit,
+    kill_during_planned_restart,
+    read_and_overwrite,
+    start_nbd_server,
+    start_proxy,
+)
 
 BLOCK = b"x" * 4096
 
@@ -110,8 +115,7 @@ def test_start_that_is_killed_before_it_listens_deletes_no_write_record(cluster)
     for name in ("volume", "held"):
         cluster.create_volume(name)
     server = cluster.serve("volume", node="first", mode="shared")
-    # Without NBD_CMD_DISC, a shared export keeps the record: a proxy may have dropped the reply.
-    connect_nbd(server.get_uri()).pwrite(BLOCK, 0)
+    abandon_write_behind_nbdkit(cluster, server, BLOCK)
     assert server.terminate() == 0
     other = connect_nbd(cluster.serve("volume", node="second", mode="shared").get_uri())
     other.pwrite(bytes(len(BLOCK)), 0)
@@ -168,20 +172,18 @@ def test_program_with_a_listening_socket_keeps_the_name_by_its_disconnect(daemon
     assert daemon.attach("volume")["nbd_export"] == "volume"
 
 
-@known_issue("the client of an NBD server that disconnects properly can write into the next export")
-def test_client_behind_a_stopped_nbd_server_reaches_no_later_writable_export(cluster, daemon):
+@pytest.mark.parametrize("disconnects", [False, True])
+def test_nbd_server_leaves_the_name_only_by_its_disconnect(cluster, daemon, disconnects):
+    """Not promised: the server answers for a client that it still had then."""
     daemon.attach("volume")
     server = start_nbd_server(cluster, daemon, "qemu-nbd")
     client = PipelinedNbdClient(server.socket_path)
     client.read_bytes()
-    server.terminate()
+    (server.terminate if disconnects else server.kill)()
     daemon.run("detach", "volume")
-    new_name = daemon.attach("volume")["nbd_export"]
-    with expect_defect():
-        assert new_name != "volume"
+    assert (daemon.attach("volume")["nbd_export"] == "volume") == disconnects
 
 
-@known_issue("a proxy that is not recognized as one, and ends while idle, counts as a client that has exited")
 def test_client_behind_an_unrecognized_proxy_reaches_no_later_writable_export(cluster, daemon):
     daemon.attach("volume")
     proxy_path = shutil.copy(shutil.which("socat"), cluster.work_directory / "relay")
@@ -192,8 +194,7 @@ def test_client_behind_an_unrecognized_proxy_reaches_no_later_writable_export(cl
     wait_until(lambda: "exiting with status" in proxy.stderr_path.read_text(), "the end of the proxy")
     daemon.run("detach", "volume")
     new_name = daemon.attach("volume")["nbd_export"]
-    with expect_defect():
-        assert new_name != "volume"
+    assert new_name != "volume"
 
 
 def connect_in_child_process(connection, path):

@@ -10,7 +10,6 @@ from pathlib import Path
 
 import pytest
 
-from harness.known_issue import expect_defect, known_issue
 from pipelined_nbd_support import NEW_BLOCK, OLD_BLOCK, PipelinedNbdClient
 from resend_support import read_and_overwrite
 
@@ -91,27 +90,27 @@ def test_resend_through_a_relay_with_an_output_pipe_replaces_no_write(cluster):
     assert resend_after_lost_reply(cluster, has_output_pipe=True) == NEW_BLOCK
 
 
-@known_issue("the daemon searches only the connecting process's session for the other process of a relay")
 def test_resend_through_a_relay_in_two_sessions_replaces_no_write(cluster):
     data = resend_after_lost_reply(cluster, has_output_pipe=True, calls_setsid=True)
-    with expect_defect():
-        assert data == NEW_BLOCK
+    assert data == NEW_BLOCK
 
 
 @pytest.mark.parametrize("child_count", [0, 1])
-def test_write_of_an_exited_client_with_an_output_pipe_can_be_repeated(cluster, child_count):
-    server = cluster.serve(cluster.create_volume("volume"), mode="shared")
+@pytest.mark.parametrize("nbd_peers, error_number", [("auto", errno.EIO), ("direct", 0)])
+def test_read_reply_of_an_unknown_program_counts_only_if_it_is_declared_direct(
+    cluster, child_count, nbd_peers, error_number
+):
+    server = cluster.serve(cluster.create_volume("volume"), mode="shared", nbd_peers=nbd_peers)
     command = [sys.executable, "-B", "-c", FORKING_CLIENT, server.socket_path, str(child_count)]
     result = subprocess.run(
         command, cwd=Path(__file__).parents[1], stdin=subprocess.DEVNULL, capture_output=True
     )
     assert result.returncode == 0, result.stderr
-    assert read_and_overwrite(server).write_bytes(OLD_BLOCK) == 0
+    assert read_and_overwrite(server).write_bytes(OLD_BLOCK) == error_number
 
 
-@pytest.mark.parametrize("program_name", ["socat", "socat1"])
+@pytest.mark.parametrize("program_name", ["socat", "unknown-relay"])
 def test_resend_through_socat_without_a_listener_replaces_no_write(cluster, tmp_path, program_name):
-    """The executable of socat 1.8 is named socat1."""
     server = cluster.serve(cluster.create_volume("volume"))
     program_path = shutil.copy(shutil.which("socat"), tmp_path / program_name)
     processes = []

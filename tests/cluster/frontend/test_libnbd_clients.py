@@ -8,7 +8,6 @@ import sys
 import pytest
 
 from frontend_support import run_program
-from harness.known_issue import expect_defect, known_issue
 from pipelined_nbd_support import OLD_BLOCK
 from resend_support import read_and_overwrite
 
@@ -47,14 +46,12 @@ def repeat_write_of_exited_program(server, **streams):
     return read_and_overwrite(server).write_bytes(OLD_BLOCK)
 
 
-@known_issue("a program with a socket as output may be a relay, so its records outlast it on a shared export")
 def test_write_of_an_exited_program_that_logs_to_a_socket_can_be_repeated(server):
     """systemd gives each service such an output."""
     output, journal = socket.socketpair()
     with output, journal:
         error_number = repeat_write_of_exited_program(server, stdin=subprocess.DEVNULL, stdout=output)
-    with expect_defect():
-        assert error_number == 0
+    assert error_number == 0
 
 
 def test_write_of_an_exited_program_with_a_socket_as_input_may_be_resent(server):
@@ -64,8 +61,6 @@ def test_write_of_an_exited_program_with_a_socket_as_input_may_be_resent(server)
         assert repeat_write_of_exited_program(server, stdin=channel, stdout=channel) == errno.EIO
 
 
-@known_issue("a program that reads a pipe may be a relay, so its records outlast it on a shared export")
 def test_write_of_an_exited_program_with_piped_input_can_be_repeated(server):
     error_number = repeat_write_of_exited_program(server, input=b"", capture_output=True)
-    with expect_defect():
-        assert error_number == 0
+    assert error_number == 0

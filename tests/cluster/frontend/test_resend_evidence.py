@@ -11,7 +11,7 @@ import pytest
 from frontend_support import Daemon, connect_nbd
 from harness.known_issue import expect_defect, known_issue
 from harness.machine import TWINBLOCK, wait_until
-from harness.releases import all_releases
+from harness.releases import PREVIOUS_TWINBLOCK, needs_previous_release
 from nvme_queue_support import connect_queues, serve_nvme
 from pipelined_nbd_support import BLOCK_SIZE, MIB, NEW_BLOCK, OLD_BLOCK, PipelinedNbdClient, abandon_write
 from resend_support import read_and_overwrite, start_nbd_server, start_proxy, wait_for_record_removal
@@ -100,10 +100,10 @@ def test_reply_that_only_an_nbd_proxy_has_read_confirms_nothing(cluster, daemon)
     check_resend_behind_socat(cluster, daemon, upgrades_daemon=False)
 
 
-@all_releases
-def test_proxy_from_before_an_upgrade_confirms_nothing(cluster, release_directory):
+@needs_previous_release
+def test_proxy_from_before_an_upgrade_confirms_nothing(cluster):
     cluster.create_volume("volume")
-    install_binary(cluster, release_directory / "twinblock")
+    install_binary(cluster, PREVIOUS_TWINBLOCK)
     daemon = Daemon(cluster)
     daemon.attach("volume")
     check_resend_behind_socat(cluster, daemon, upgrades_daemon=True)
@@ -151,13 +151,16 @@ def test_resend_through_nbdkit_does_not_replace_a_newer_write(cluster, daemon, i
     assert read_after_resend_through_server(cluster, daemon, "nbdkit", is_stopped) == NEW_BLOCK
 
 
-@known_issue("an NBD server that keeps its connection or ends it properly hides the loss of its client")
 @pytest.mark.parametrize("is_stopped", [False, True])
 @pytest.mark.parametrize("program", ["qemu-nbd", "qemu-storage-daemon"])
-def test_resend_through_an_nbd_server_does_not_replace_a_newer_write(cluster, daemon, program, is_stopped):
-    data = read_after_resend_through_server(cluster, daemon, program, is_stopped)
-    with expect_defect():
-        assert data == NEW_BLOCK
+def test_resend_behind_an_nbd_server_is_a_new_write_of_that_server(cluster, daemon, program, is_stopped):
+    """Not promised: the server keeps its connection or disconnects properly, which hides the lost reply."""
+    assert read_after_resend_through_server(cluster, daemon, program, is_stopped) == OLD_BLOCK
+
+
+def test_disconnect_of_nbdkit_confirms_nothing_if_all_peers_are_declared_relays(cluster):
+    server = cluster.serve(cluster.create_volume("volume"), nbd_peers="relay")
+    assert read_after_resend_through_server(cluster, server, "nbdkit", is_stopped=True) == NEW_BLOCK
 
 
 @known_issue("behind nbdkit, a write that repeats one of an earlier client counts as a resend")
@@ -185,31 +188,27 @@ def test_successive_clients_of_an_nbd_server_can_restore_earlier_data(cluster, d
     assert daemon.attach("volume")["nbd_export"] == "volume"
 
 
-def serve_in_pid_namespace(cluster, mode="exclusive"):
+def serve_in_pid_namespace(cluster, *arguments):
     path = cluster.work_directory / "isolated.sock"
-    command = [TWINBLOCK, "serve", cluster.create_volume("volume"), "--nbd", path, "--mode", mode]
+    command = [TWINBLOCK, "serve", cluster.create_volume("volume"), "--nbd", path, *arguments]
     server = cluster.spawn("serve", ["unshare", "--pid", "--kill-child", "--mount-proc", *command])
     wait_until(server.stdout_path.read_text, "the endpoints")
     server.socket_path = path
     return server
 
 
-def test_client_that_the_daemon_cannot_inspect_can_restore_earlier_data(cluster):
-    server = serve_in_pid_namespace(cluster)
+@pytest.mark.parametrize("mode", ["exclusive", "shared"])
+@pytest.mark.parametrize("nbd_peers, error_number", [("auto", errno.EIO), ("direct", 0)])
+def test_read_reply_of_an_uninspectable_client_counts_only_if_it_is_declared_direct(
+    cluster, mode, nbd_peers, error_number
+):
+    server = serve_in_pid_namespace(cluster, "--mode", mode, "--nbd-peers", nbd_peers)
     assert PipelinedNbdClient(server.socket_path).write_bytes(OLD_BLOCK) == 0
-    assert read_and_overwrite(server).write_bytes(OLD_BLOCK) == 0
+    assert read_and_overwrite(server).write_bytes(OLD_BLOCK) == error_number
+    if error_number:
+        wait_until(lambda: "--nbd-peers direct" in server.stderr_path.read_text(), "the advice")
 
 
-@known_issue("on a shared export, a client that the daemon cannot inspect must send NBD_CMD_DISC")
-def test_client_that_the_daemon_cannot_inspect_can_restore_earlier_data_of_a_shared_export(cluster):
-    server = serve_in_pid_namespace(cluster, "shared")
-    assert PipelinedNbdClient(server.socket_path).write_bytes(OLD_BLOCK) == 0
-    error_number = read_and_overwrite(server).write_bytes(OLD_BLOCK)
-    with expect_defect():
-        assert error_number == 0
-
-
-@known_issue("the read of a reply by a proxy that the daemon cannot inspect counts as its client's")
 def test_resend_behind_a_proxy_that_the_daemon_cannot_inspect_replaces_no_write(cluster):
     server = serve_in_pid_namespace(cluster)
     path = cluster.work_directory / "proxy.sock"
@@ -218,8 +217,7 @@ def test_resend_behind_a_proxy_that_the_daemon_cannot_inspect_replaces_no_write(
     client = read_and_overwrite(server)
     client.write_bytes(OLD_BLOCK)
     data = client.read_bytes()
-    with expect_defect():
-        assert data == NEW_BLOCK
+    assert data == NEW_BLOCK
 
 
 def test_completion_that_only_an_nvme_proxy_has_read_confirms_nothing(cluster):

@@ -1,18 +1,12 @@
 """Which later writes the records of nbdkit and of the empty export name apply to (rule F5)."""
 
 import errno
-import subprocess
 
 import pytest
 
 from frontend_support import Daemon
-from harness.machine import wait_until
 from pipelined_nbd_support import NEW_BLOCK, OLD_BLOCK, PipelinedNbdClient, abandon_write
-from resend_support import read_and_overwrite, start_nbd_server
-
-
-def has_connection(process):
-    return f"pid={process.pid}," in subprocess.check_output(["ss", "--unix", "--processes"], text=True)
+from resend_support import abandon_write_behind_nbdkit, read_and_overwrite, start_nbd_server
 
 
 @pytest.mark.parametrize("has_intermediate_export", [False, True])
@@ -23,9 +17,7 @@ def test_resend_by_the_empty_name_replaces_no_write_after_a_renamed_export(clust
     daemon.run("detach", "volume")
     interrupted_client.close()
     assert daemon.attach("volume")["nbd_export"] != "volume"
-    server = start_nbd_server(cluster, daemon, "nbdkit", nbdkit_parameters=())
-    abandon_write(server.socket_path, OLD_BLOCK)
-    wait_until(lambda: not has_connection(server), "the disconnect of nbdkit")
+    abandon_write_behind_nbdkit(cluster, daemon, OLD_BLOCK, export_name="")
     daemon.run("detach", "volume")
     if has_intermediate_export:
         daemon.run("daemon", "restart")

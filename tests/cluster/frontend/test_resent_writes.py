@@ -13,7 +13,7 @@ import pytest
 from frontend_support import Daemon, connect_nbd
 from harness.machine import REPOSITORY_DIRECTORY, wait_until
 from nvme_queue_support import connect_queues, serve_nvme
-from resend_support import start_write, wait_for_reply
+from resend_support import abandon_write_behind_nbdkit, start_write, wait_for_reply
 
 sys.path.append(str(REPOSITORY_DIRECTORY / "tests/independent"))
 
@@ -128,8 +128,7 @@ def test_qemu_does_not_resend_over_the_write_of_another_node(cluster, daemon):
 @pytest.mark.parametrize("export_name", ["volume", ""])
 def test_resend_is_recognized_after_a_detach_and_an_attach(cluster, daemon, export_name):
     daemon.attach("volume", mode="shared")
-    # A shared export keeps this record, and an idle close leaves the name to the next export.
-    connect_nbd(daemon.get_uri(export_name)).pwrite(OLD_BLOCK, 0)
+    abandon_write_behind_nbdkit(cluster, daemon, OLD_BLOCK, export_name)
     daemon.run("detach", "volume")
     overwrite_from_other_node(cluster)
     daemon.attach("volume")

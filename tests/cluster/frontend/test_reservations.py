@@ -10,11 +10,9 @@ import threading
 import pytest
 
 from frontend_support import Daemon, connect_nbd
-from harness.machine import REPOSITORY_DIRECTORY, TWINBLOCK, wait_until
-from harness.releases import RELEASE_DIRECTORIES
+from harness.machine import REPOSITORY_DIRECTORY
 from library_support import ACQUIRE, PREEMPT, PREEMPT_AND_ABORT, REGISTER, RELEASE, REPLACE, WRITE_EXCLUSIVE
 from nvme_queue_support import get_nvme_endpoint
-from upgrade_support import install_binary
 
 sys.path.append(str(REPOSITORY_DIRECTORY / "tests/independent"))
 
@@ -132,28 +130,6 @@ def test_registration_of_another_attachment_does_not_admit_a_preempted_export(cl
     assert survivor.read_block() == NEW_BLOCK
     host.change_reservation(REGISTER, other_key=1)
     assert host.write_data(b"3" * 4096) == "ok"
-
-
-@pytest.mark.skipif(
-    not RELEASE_DIRECTORIES["7ba0b0d"].exists(), reason="needs scripts/build-previous-release"
-)
-def test_registration_under_an_earlier_leader_ends_the_preemption(cluster, attach_volume):
-    def restart_managers(binary_path):
-        cluster.kill(*cluster.list_process_ids("manager"))
-        install_binary(cluster, binary_path)
-        cluster.start()
-
-    registered, unregistered, survivor = NvmeHost(cluster, "a"), NvmeHost(cluster, "c"), attach_volume("b")
-    for host in (registered, unregistered):
-        host.change_reservation(REGISTER, other_key=1)
-    survivor.change_reservation(REGISTER, other_key=2)
-    survivor.change_reservation(PREEMPT_AND_ABORT, 2, 1)
-    restart_managers(RELEASE_DIRECTORIES["7ba0b0d"] / "twinblock")
-    registered.change_reservation(REGISTER, other_key=1)
-    restart_managers(TWINBLOCK)
-    blocks = (bytes([index]) * 4096 for index in range(256))
-    wait_until(lambda: registered.write_data(next(blocks)) == "ok", "write access", interval_seconds=0.2)
-    assert unregistered.write_data(OLD_BLOCK) == NVME_CONFLICT
 
 
 def test_preempted_export_refuses_a_write_that_arrives_with_the_nbd_handshake(cluster, attach_volume):

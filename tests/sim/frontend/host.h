@@ -7,7 +7,7 @@
 //   has closed a TCP connection. If the daemon never reads it, it must have no effect.
 #pragma once
 
-#include "frontend/write_table.h"
+#include "frontend/resend/write_table.h"
 #include "sim/frontend/socket_table.h"
 
 namespace twinblock::sim {

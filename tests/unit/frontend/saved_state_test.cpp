@@ -3,6 +3,8 @@
 #include <gtest/gtest.h>
 #include <unistd.h>
 
+#include "frontend/resend/peer_process.h"
+
 namespace twinblock {
 namespace {
 
@@ -18,35 +20,50 @@ pb::DaemonState make_untracked_state() {
   return state;
 }
 
-pb::DaemonState save_and_load(const pb::DaemonState& state) {
+Result<pb::DaemonState> save_and_load(const pb::DaemonState& state) {
   const std::filesystem::path directory = testing::TempDir() + "saved-state-" + std::to_string(getpid());
   std::filesystem::create_directory(directory);
   EXPECT_TRUE(write_state_file(directory, state).is_ok());
-  const Result<pb::DaemonState> loaded = load_previous_state(directory);
+  Result<pb::DaemonState> loaded = load_previous_state(directory);
   std::filesystem::remove_all(directory);
-  return *loaded;
+  return loaded;
 }
 
 TEST(SavedStateTest, UntrackedClientOfAnEndedExportCountsAsInterrupted) {
   for (const bool is_tracked : {false, true}) {
     pb::DaemonState state = make_untracked_state();
     state.set_tracks_lost_clients(is_tracked);
-    const pb::DaemonState loaded = save_and_load(state);
+    const pb::DaemonState loaded = *save_and_load(state);
     for (const char* name : {"volume", ""})
       EXPECT_EQ(loaded.nbd_name_restrictions().at(name).allows_writes(), is_tracked);
   }
 }
 
-TEST(SavedStateTest, ExportWithUntrackedClientsKeepsItsNamesUntilItsEnd) {
+TEST(SavedStateTest, RefusesAnExportWithUntrackedClients) {
   pb::DaemonState state = make_untracked_state();
-  pb::ExportRecord& record = *state.add_exports();
-  record.set_volume_name("volume");
-  record.set_nbd_export_name("volume");
-  record.set_volume_uuid("uuid");
-  const pb::DaemonState loaded = save_and_load(state);
-  EXPECT_TRUE(loaded.nbd_name_restrictions().at("").allows_writes());
-  EXPECT_TRUE(loaded.exports(0).was_selected_as_default());
-  EXPECT_EQ(loaded.exports(0).nbd_client_loss(), pb::NBD_CLIENT_LOSS_INTERRUPTED);
+  state.add_exports()->set_volume_name("volume");
+  EXPECT_EQ(save_and_load(state).get_code(), ErrorCode::kUnsupportedVersion);
+}
+
+TEST(SavedStateTest, RefusesALaterVersion) {
+  pb::DaemonState state;
+  state.set_format_version(kDaemonStateVersion + 1);
+  EXPECT_EQ(save_and_load(state).get_code(), ErrorCode::kUnsupportedVersion);
+}
+
+TEST(SavedStateTest, RefusesAnUnknownPeerKind) {
+  pb::DaemonState state;
+  state.set_format_version(kDaemonStateVersion);
+  state.add_connections()->mutable_session()->set_peer_kind(static_cast<uint32_t>(kLastPeerKind) + 1);
+  EXPECT_EQ(save_and_load(state).get_code(), ErrorCode::kDataLoss);
+}
+
+TEST(SavedStateTest, PeerKindsKeepTheValuesOfVersion3) {
+  int expected_value = 0;
+  for (const PeerKind kind :
+       {PeerKind::kPossibleRelay, PeerKind::kLinux, PeerKind::kQemuClient, PeerKind::kLibnbdClient,
+        PeerKind::kDeclaredClient, PeerKind::kQemuServer, PeerKind::kNbdkit, PeerKind::kSharedNbdkit})
+    EXPECT_EQ(static_cast<int>(kind), ++expected_value);
 }
 
 }  // namespace

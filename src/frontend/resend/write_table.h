@@ -168,9 +168,11 @@ class WriteTable {
 
   // Omits the writes that were replaced before `oldest_sequence`, which must never decrease.
   Entries find_overlapping_entries(const ByteRange& range, uint64_t oldest_sequence);
-  // Makes a write visible to find_equal_entries() for as long as it has its session.
+  // Makes a write visible to the next two functions for as long as it has its session.
   void index_content(Entry& entry) { content_index_.insert(entry); }
   Entries find_equal_entries(uint64_t offset_bytes, uint32_t checksum);
+  // Returns the writes that lie within `range`.
+  Entries find_session_entries(const ByteRange& range);
   // Returns the abandoned writes that lie within `range` or have kUnknownRange, by offset.
   Entries find_abandoned_entries(const ByteRange& range);
 

@@ -1,4 +1,4 @@
-#include "frontend/client_process_watcher.h"
+#include "frontend/resend/client_process_watcher.h"
 
 #include <poll.h>
 #include <sys/stat.h>

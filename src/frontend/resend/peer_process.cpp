@@ -1,4 +1,4 @@
-#include "frontend/peer_process.h"
+#include "frontend/resend/peer_process.h"
 
 #include <fmt/format.h>
 #include <unistd.h>
@@ -9,7 +9,7 @@
 #include <map>
 #include <utility>
 
-#include "frontend/process_channels.h"
+#include "frontend/resend/process_channels.h"
 
 namespace twinblock {
 namespace {
@@ -62,65 +62,55 @@ bool is_on_command_line(const std::vector<std::string>& arguments, const Process
   return false;
 }
 
-}  // namespace
-
-std::optional<PeerKind> find_kind_by_name(int process_id) {
-  // The proxies among these can work without a socket for their client.
+std::optional<PeerKind> find_kind_by_name(std::string_view name) {
   static const std::map<std::string_view, PeerKind> kKindsByProgram = {
       {"fio", PeerKind::kLibnbdClient},
       {"nbd-client", PeerKind::kLinux},
       {"nbdcopy", PeerKind::kLibnbdClient},
-      {"nbdkit", PeerKind::kNbdkit},
-      {"nc", PeerKind::kRelay},
-      {"ncat", PeerKind::kRelay},
+      {"nbdkit", PeerKind::kSharedNbdkit},
       {"qemu-img", PeerKind::kQemuClient},
       {"qemu-io", PeerKind::kQemuClient},
-
-      {"qemu-storage-daemon", PeerKind::kQemuServer},
-      {"socat", PeerKind::kRelay},
-      {"socat1", PeerKind::kRelay}};  // Since version 1.8, socat is a link to it.
-  if (process_id == 0) return PeerKind::kUninspected;
-  if (process_id == getpid()) return PeerKind::kLinux;  // The socket pair of an nbd-device.
-  std::error_code error;
-  const auto found = kKindsByProgram.find(read_program_name(process_id, error));
-  if (error == std::errc::no_such_file_or_directory) return PeerKind::kUnknown;
-  // A process that is reaped during the call also gives EACCES.
-  if (error) return getpgid(process_id) < 0 && errno == ESRCH ? PeerKind::kUnknown : PeerKind::kUninspected;
+      {"qemu-storage-daemon", PeerKind::kQemuServer}};
+  const auto found = kKindsByProgram.find(name);
   return found == kKindsByProgram.end() ? std::nullopt : std::optional(found->second);
 }
 
+}  // namespace
+
 PeerProcess::PeerProcess(int process_id) : process_id_(process_id) {
-  kind_ = identify_program();
-  update_kind();
+  if (process_id == 0) return;
+  if (process_id == getpid()) {
+    kind_ = PeerKind::kLinux;  // The socket pair of an nbd-device.
+    return;
+  }
+  std::error_code error;
+  const std::optional<PeerKind> kind = find_kind_by_name(read_program_name(process_id, error));
+  kind_ = kind.value_or(PeerKind::kPossibleRelay);
+  needs_inspection_ = !error && (!kind || is_nbdkit(kind_));
+  // A process that is reaped during the call gives EACCES.
+  has_exited_unclassified_ =
+      error == std::errc::no_such_file_or_directory || (error && getpgid(process_id) < 0 && errno == ESRCH);
 }
 
-PeerKind PeerProcess::identify_program() {
+void PeerProcess::inspect() {
   std::error_code error;
   const std::string name = read_program_name(process_id_, error);
   const std::vector<std::string> arguments = read_arguments(process_id_);
-  if (name == "qemu-nbd") {
+  if (arguments.empty()) return;  // It has exited.
+  if (is_nbdkit(kind_)) {
+    if (!has_option(arguments, "shared=") || has_option(arguments, "shared=false")) kind_ = PeerKind::kNbdkit;
+  } else if (name == "qemu-nbd") {
     // Its client is then the kernel, which fails its requests when this process ends.
     const bool has_device = has_option(arguments, "-c") || has_option(arguments, "--connect");
-    return has_device ? PeerKind::kQemuClient : PeerKind::kQemuServer;
-  }
-  if (name.starts_with("qemu-system-") || name == "qemu-kvm") {
+    kind_ = has_device ? PeerKind::kQemuClient : PeerKind::kQemuServer;
+  } else if (name.starts_with("qemu-system-") || name == "qemu-kvm") {
     emulator_arguments_ = arguments;
-    return PeerKind::kQemuClient;
+    kind_ = PeerKind::kQemuClient;
+    update_kind();
+  } else if (uses_libnbd(process_id_)) {
+    const std::optional<std::vector<ProcessChannel>> channels = list_channels(process_id_);
+    if (channels && channels->empty()) kind_ = PeerKind::kLibnbdClient;
   }
-  const bool has_libnbd = uses_libnbd(process_id_);
-  const std::optional<std::vector<ProcessChannel>> channels = list_channels(process_id_);
-  if (!channels) return PeerKind::kUnknown;
-  if (channels->empty()) return has_libnbd ? PeerKind::kLibnbdClient : PeerKind::kOtherClient;
-  const auto is_server_socket = [](const ProcessChannel& channel) {
-    return channel.is_listening || !channel.path.empty();
-  };
-  return has_libnbd && std::ranges::none_of(*channels, is_server_socket) ? PeerKind::kOtherClient
-                                                                         : PeerKind::kRelay;
-}
-
-void PeerProcess::read_nbdkit_parameters() {
-  const std::vector<std::string> arguments = read_arguments(process_id_);
-  shares_connection_ = has_option(arguments, "shared=") && !has_option(arguments, "shared=false");
 }
 
 void PeerProcess::update_kind() {

@@ -1,4 +1,4 @@
-#include "frontend/write_table.h"
+#include "frontend/resend/write_table.h"
 
 #include <array>
 #include <atomic>
@@ -198,6 +198,15 @@ WriteTable::Entries WriteTable::find_equal_entries(uint64_t offset_bytes, uint32
   for (auto [position, end] = content_index_.equal_range({offset_bytes, checksum}); position != end;
        ++position) {
     found.push_back(&*position);
+  }
+  return found;
+}
+
+WriteTable::Entries WriteTable::find_session_entries(const ByteRange& range) {
+  Entries found;
+  for (auto position = content_index_.lower_bound({range.offset_bytes, 0});
+       position != content_index_.end() && position->range.offset_bytes < range.get_end(); ++position) {
+    if (range.contains(position->range)) found.push_back(&*position);
   }
   return found;
 }

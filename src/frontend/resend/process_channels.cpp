@@ -1,4 +1,4 @@
-#include "frontend/process_channels.h"
+#include "frontend/resend/process_channels.h"
 
 #include <fcntl.h>
 #include <fmt/format.h>

@@ -3,7 +3,7 @@
 #include <map>
 
 #include "base/file_descriptor.h"
-#include "frontend/write_table.h"
+#include "frontend/resend/write_table.h"
 
 namespace twinblock {
 

@@ -1,0 +1,73 @@
+// What the other end of a connection proves about resends (F5). Evidence beyond the protocol's messages needs
+// a known implementation. The list of those is final: `serve --nbd-peers` corrects any misclassification.
+#pragma once
+
+#include <cstdint>
+#include <set>
+#include <string>
+#include <vector>
+
+namespace twinblock {
+
+// A planned restart saves these values.
+enum class PeerKind : uint8_t {
+  kPossibleRelay = 1,  // Any peer without one of the other kinds.
+  kLinux,              // A driver of this machine's kernel.
+  kQemuClient,         // QEMU without an NBD server.
+  kLibnbdClient,       // A user of libnbd without an inbound socket. libnbd never resends.
+  kDeclaredClient,     // Any other peer with --nbd-peers direct.
+  kQemuServer,         // QEMU with an NBD server, or with a listening socket that may be one.
+  kNbdkit,
+  kSharedNbdkit,  // Its clients may share this connection.
+};
+constexpr PeerKind kLastPeerKind = PeerKind::kSharedNbdkit;
+
+// The requests that it may resend exist only in the memory of its process.
+constexpr bool ends_with_process(PeerKind kind) {
+  return kind == PeerKind::kQemuClient || kind == PeerKind::kLibnbdClient;
+}
+// It completes a request as it reads the reply.
+constexpr bool is_direct_client(PeerKind kind) {
+  return ends_with_process(kind) || kind == PeerKind::kLinux || kind == PeerKind::kDeclaredClient;
+}
+// It sends NBD_CMD_DISC also when it has lost its client.
+constexpr bool is_nbdkit(PeerKind kind) {
+  return kind == PeerKind::kNbdkit || kind == PeerKind::kSharedNbdkit;
+}
+constexpr bool resends_within_window(PeerKind kind) {
+  return kind == PeerKind::kLinux || kind == PeerKind::kQemuClient || kind == PeerKind::kQemuServer ||
+         is_nbdkit(kind);
+}
+
+class PeerProcess {
+ public:
+  // Classifies by the name of the program alone, which never waits for the process. `process_id` is 0 for a
+  // process outside this PID namespace.
+  explicit PeerProcess(int process_id);
+  PeerProcess(int process_id, PeerKind kind, std::vector<std::string> emulator_arguments = {})
+      : process_id_(process_id), kind_(kind), emulator_arguments_(std::move(emulator_arguments)) {}
+
+  int get_id() const { return process_id_; }
+  PeerKind get_kind() const { return kind_; }
+  // Empty for any program but a QEMU emulator.
+  const std::vector<std::string>& get_emulator_arguments() const { return emulator_arguments_; }
+  bool has_exited_unclassified() const { return has_exited_unclassified_; }
+  // Whether inspect() may find a kind that proves more.
+  bool needs_inspection() const { return needs_inspection_; }
+  // It can wait for the process, so use classify_peer().
+  void inspect();
+  // An emulator can start an NBD server at any time, and then stays a kQemuServer. No other kind changes.
+  void update_kind();
+
+ private:
+  int process_id_;
+  PeerKind kind_ = PeerKind::kPossibleRelay;
+  bool has_exited_unclassified_ = false;
+  bool needs_inspection_ = false;
+  std::vector<std::string> emulator_arguments_;
+  // At the last inspection of an emulator:
+  size_t descriptor_count_ = 0;
+  std::set<uint64_t> socket_inodes_;
+};
+
+}  // namespace twinblock
