@@ -16,6 +16,7 @@ One file for each design decision, with its options, figures and failed attempts
 - [Latency at the deployment's shape](decisions/deployment-latency.md)
 - [Drives that returned after a forced recovery and a salvage replaced newer writes](decisions/diverged-groups.md)
 - [Cancelling IO on a hung drive](decisions/drive-cancellation.md)
+- [A drive's lease does not expire](decisions/drive-leases.md)
 - [Replacing a drive in a running target](decisions/drive-reload.md)
 - [Leader election and commits on etcd](decisions/etcd-election.md)
 - [Exhaustive model](decisions/exhaustive-model.md)
@@ -42,6 +43,7 @@ One file for each design decision, with its options, figures and failed attempts
 - [Local processes, remote restarts and the HTTP API](decisions/operations-interfaces.md)
 - [One status for every interface](decisions/operator-status.md)
 - [Overload](decisions/overload.md)
+- [Classifying a peer once](decisions/peer-classification.md)
 - [Placement](decisions/placement.md)
 - [Recorded deletions and the owner of the metadata](decisions/recorded-deletions.md)
 - [Comparing and throttling in the copy](decisions/recovery-copy.md)

@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
-#include "base/checksum.h"
 #include "store/block_store.h"
 #include "store/medium_nonce.h"
+#include "target/lease_holder.h"
 
 namespace twinblock {
 namespace {
@@ -15,6 +15,8 @@ constexpr Duration kLeaseDuration = 2s;
 constexpr Duration kTakeoverDelay = 3s;
 constexpr Duration kLockPollInterval = 10ms;
 constexpr Duration kSlotPollInterval = 100ms;
+constexpr Duration kReleaseTimeout = 1s;
+constexpr Duration kReleasePollInterval = 1ms;
 constexpr int kMaxRenewalsPerWrite = 2;
 
 Status make_busy_error(std::string_view relation) {
@@ -29,12 +31,6 @@ Status make_unknown_owner_error(const Status& error) {
                     error);
 }
 
-// Processes that cannot see each other's locks must differ, so that one requests a takeover from the other.
-uint32_t compute_owner_id(std::string_view target_name, const Drive& drive, const HostLocks& host_locks) {
-  const std::string name = fmt::format("{} {}", target_name, host_locks.get_namespace_id());
-  return compute_crc32c(to_bytes(name), drive.get_hardware_ids().host_id);
-}
-
 }  // namespace
 
 LeasedDrive::LeasedDrive(Environment& environment, std::unique_ptr<Drive> drive, HostLocks& host_locks,
@@ -43,7 +39,8 @@ LeasedDrive::LeasedDrive(Environment& environment, std::unique_ptr<Drive> drive,
       environment_(environment),
       owned_drive_(std::move(drive)),
       host_locks_(host_locks),
-      nonce_(uint64_t{compute_owner_id(target_name, *drive_, host_locks)} << 32 |
+      target_name_(target_name),
+      nonce_(uint64_t{compute_lease_owner_id(target_name, *drive_, host_locks)} << 32 |
              environment.get_random()() >> 32 | 1),
       renewal_lock_(environment, 1),
       tasks_(environment) {}
@@ -76,13 +73,13 @@ Task<Status> LeasedDrive::acquire_lease(std::string drive_uuid, NoSpaceCallback 
   SpaceAwaitingDrive awaiting_drive(environment_, *drive_, std::move(on_no_space));
   Drive& drive = needs_takeover ? awaiting_drive : *drive_;
   if (needs_takeover) {
-    const Status status = co_await write_nonce(drive, NonceSlot::kTakeoverRequest, nonce_);
+    const Status status = co_await write_nonce(drive, NonceSlot::kTakeoverRequest, nonce_, target_name_);
     if (!status.is_ok()) co_return make_unknown_owner_error(status);
     co_await sleep_for(environment_, kTakeoverDelay);
     TWINBLOCK_CO_RETURN_IF_ERROR(co_await check_request());
   }
   host_locks_.set_lock(nonce_, true);
-  is_nonce_stored_ = (co_await write_nonce(drive, NonceSlot::kTarget, nonce_)).is_ok();
+  is_nonce_stored_ = (co_await write_nonce(drive, NonceSlot::kTarget, nonce_, target_name_)).is_ok();
   if (needs_takeover) {
     // An owner that erases the request after this read finds the new nonce.
     TWINBLOCK_CO_RETURN_IF_ERROR(co_await check_request());
@@ -93,7 +90,7 @@ Task<Status> LeasedDrive::acquire_lease(std::string drive_uuid, NoSpaceCallback 
 
 // The rewrite could hide a takeover, so it counts as a request, which a new owner has time to erase.
 Task<> LeasedDrive::wait_for_readable_slot() {
-  std::ignore = co_await write_nonce(*drive_, NonceSlot::kTakeoverRequest, nonce_);
+  std::ignore = co_await write_nonce(*drive_, NonceSlot::kTakeoverRequest, nonce_, target_name_);
   const TimePoint deadline = environment_.get_time() + kTakeoverDelay;
   while (environment_.get_time() < deadline) {
     co_await sleep_for(environment_, kSlotPollInterval);
@@ -120,7 +117,7 @@ Task<Status> LeasedDrive::verify_ownership() {
 
   const bool may_have_request = !request.is_ok() || is_foreign(request);
   if (!is_request_erased() && owner.is_ok() && !is_foreign(owner)) {
-    const Status status = co_await write_nonce(*drive_, NonceSlot::kTakeoverRequest, nonce_);
+    const Status status = co_await write_nonce(*drive_, NonceSlot::kTakeoverRequest, nonce_, target_name_);
     // Not kNoSpace: the failure is permanent, and SpaceAwaitingDrive would repeat each write indefinitely.
     if (!status.is_ok() && may_have_request)
       co_return make_error(ErrorCode::kIoError, "cannot refuse a takeover of its medium: {}", status);
@@ -133,7 +130,8 @@ Task<Status> LeasedDrive::verify_ownership() {
   if (is_foreign(owner)) co_return Status(ErrorCode::kIoError, "another target has taken over its medium");
   is_identity_unverified_ |= owner.is_ok() && *owner == 0;
   if (is_identity_unverified_) TWINBLOCK_CO_RETURN_IF_ERROR(co_await verify_identity());
-  if (!owner.is_ok() || *owner == 0) std::ignore = co_await write_nonce(*drive_, NonceSlot::kTarget, nonce_);
+  if (!owner.is_ok() || *owner == 0)
+    std::ignore = co_await write_nonce(*drive_, NonceSlot::kTarget, nonce_, target_name_);
   co_return Status();
 }
 
@@ -174,6 +172,30 @@ Task<> LeasedDrive::wait_for_lease() {
     co_await renew_lease(last_required_time_);
     if (environment_.get_time() < lease_end_time_ - kLeaseDuration + kTakeoverDelay) break;
   }
+}
+
+// An error would make the target report a failed drive while it stops.
+Task<> LeasedDrive::wait_for_close() {
+  while (failure_.is_ok()) co_await sleep_for(environment_, kSlotPollInterval);
+}
+
+Task<> LeasedDrive::release_lease() {
+  if (std::exchange(is_releasing_, true) || !failure_.is_ok()) co_return;
+  const TimePoint deadline = environment_.get_time() + kReleaseTimeout;
+  tasks_.spawn(write_release());
+  while (!is_release_finished_ && environment_.get_time() < deadline)
+    co_await sleep_for(environment_, kReleasePollInterval);
+}
+
+Task<> LeasedDrive::write_release() {
+  while (running_write_count_ > 0) co_await sleep_for(environment_, kReleasePollInterval);
+  // The nonce of a successor must stay.
+  if (environment_.get_time() >= lease_end_time_) co_await wait_for_lease();
+  const auto permit = co_await renewal_lock_.acquire();
+  if (failure_.is_ok())
+    std::ignore = co_await write_nonce(*drive_, NonceSlot::kTarget, nonce_, kReleasedLeaseLabel);
+  is_release_finished_ = true;
+  co_await wait_for_close();  // The permit prevents further renewals.
 }
 
 void LeasedDrive::close() {

@@ -3,6 +3,9 @@
 // The medium has the nonce of its owner. Another target writes a takeover request, and proceeds only if the
 // owner has not erased it within more than a lease. The owner starts a write only within a lease after it has
 // found its own nonce instead of a request, so a paused owner notices the takeover first.
+//
+// No takeover can stop a write that the owner has already submitted. So a target requests one from another
+// target only if the lease is released or the owner is known to have stopped; see TargetDrive.
 #pragma once
 
 #include <memory>
@@ -22,6 +25,9 @@ class LeasedDrive final : public WriteFilteringDrive {
 
   // Fails with kAlreadyExists if another process uses the medium. Precondition: the drive is formatted.
   Task<Status> acquire_lease(std::string drive_uuid, NoSpaceCallback on_no_space);
+  // Marks the lease as released once the started writes have completed. Later ones wait for close(). It takes
+  // at most 1 s, after which the lease may still be held.
+  Task<> release_lease();
   // Counts the renewals for which a write has waited.
   uint64_t get_awaited_renewal_count() const { return awaited_renewal_count_; }
   // Empty if the drive has refused its write.
@@ -47,8 +53,13 @@ class LeasedDrive final : public WriteFilteringDrive {
   template <typename StartIo>
   Task<Status> run_with_lease(StartIo start_io) {
     if (environment_.get_time() >= lease_end_time_) co_await wait_for_lease();
+    if (is_releasing_) co_await wait_for_close();
     TWINBLOCK_CO_RETURN_IF_ERROR(failure_);
-    co_return co_await start_io();
+    // A cancelled write stays counted, because the device may still execute it.
+    ++running_write_count_;
+    Status status = co_await start_io();
+    --running_write_count_;
+    co_return status;
   }
   bool is_foreign(const Result<uint64_t>& nonce) const;
   Task<Status> check_request();
@@ -61,14 +72,20 @@ class LeasedDrive final : public WriteFilteringDrive {
   Task<> renew_lease(TimePoint required_time);
   Task<> renew_periodically();
   Task<> wait_for_lease();
+  Task<> wait_for_close();
+  Task<> write_release();
 
   Environment& environment_;
   std::unique_ptr<Drive> owned_drive_;
   HostLocks& host_locks_;
+  const std::string target_name_;
   const uint64_t nonce_;  // The upper half identifies the target, its host and its lock namespace.
   std::string drive_uuid_;
   bool is_nonce_stored_ = false;
   bool is_identity_unverified_ = false;  // The owner slot was erased, and no superblock has been read since.
+  bool is_releasing_ = false;
+  bool is_release_finished_ = false;
+  size_t running_write_count_ = 0;
   TimePoint lease_end_time_;
   TimePoint last_required_time_ = TimePoint::min();
   uint64_t awaited_renewal_count_ = 0;

@@ -4,6 +4,7 @@
 
 #include "io/synchronization.h"
 #include "store/medium_nonce.h"
+#include "target/lease_holder.h"
 
 namespace twinblock {
 namespace {
@@ -32,10 +33,22 @@ std::vector<MediumClaims::Claim> MediumClaims::list_claims(const std::string& dr
   return claims;
 }
 
-Task<Result<const LeasedDrive*>> MediumClaims::claim_medium(Environment& environment,
-                                                            std::unique_ptr<Drive>& drive,
-                                                            std::string drive_uuid, std::string target_name,
-                                                            NoSpaceCallback on_no_space) {
+// The target's own lease, and one without a name, may be from before a reboot. No manager is asked about
+// those, because after a power loss the managers need the drives first.
+Task<Status> MediumClaims::check_remote_holder(Drive& drive, std::string target_name) {
+  const std::optional<LeaseHolder> holder = co_await read_lease_holder(drive, host_locks_, target_name);
+  if (!holder || holder->is_local || holder->target_name.empty() || holder->target_name == target_name)
+    co_return Status();
+  co_return make_error(
+      ErrorCode::kBusy,
+      "it has the lease of {}, which may still use it; it opens once the manager accepts the "
+      "move, or after `twinblock drive release-lease`",
+      holder->describe_target());
+}
+
+Task<Result<LeasedDrive*>> MediumClaims::claim_medium(Environment& environment, std::unique_ptr<Drive>& drive,
+                                                      std::string drive_uuid, std::string target_name,
+                                                      NoSpaceCallback on_no_space) {
   const UuidLock uuid_lock = co_await lock_uuid(environment, drive_uuid);
   const std::vector<Claim> claims = list_claims(drive_uuid);
   for (const Claim& claim : claims) {

@@ -29,11 +29,13 @@ class MediumClaims {
 
   // The empty UUID stands for all blank drives.
   Task<UuidLock> lock_uuid(Environment& environment, std::string drive_uuid);
+  // Fails with kBusy if a target with another name, on another host, holds the lease. It writes nothing.
+  Task<Status> check_remote_holder(Drive& drive, std::string target_name);
   // Fails with kAlreadyExists if this or another process has claimed the medium of `drive`. Wraps `drive` in
   // a LeasedDrive, and returns that.
-  Task<Result<const LeasedDrive*>> claim_medium(Environment& environment, std::unique_ptr<Drive>& drive,
-                                                std::string drive_uuid, std::string target_name,
-                                                NoSpaceCallback on_no_space);
+  Task<Result<LeasedDrive*>> claim_medium(Environment& environment, std::unique_ptr<Drive>& drive,
+                                          std::string drive_uuid, std::string target_name,
+                                          NoSpaceCallback on_no_space);
   void release_medium(const Drive& drive);
   bool was_uuid_claimed(const std::string& drive_uuid);
 

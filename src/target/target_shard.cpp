@@ -96,6 +96,12 @@ class Shard final : public TargetShard {
 
   Task<Status> seal() override { return session_.seal(); }
 
+  Task<> release_leases() override {
+    TaskScope releases(context_.environment);
+    for (const auto& drive : drives_) releases.spawn(drive->release_lease());
+    co_await releases.wait_for_all();
+  }
+
   void collect_metrics(MetricsSink& sink) const override {
     const MetricsSink::Labels labels{{"shard", std::to_string(context_.options.shard_index)}};
     server_.collect_metrics(sink, labels);
@@ -147,6 +153,13 @@ class Shard final : public TargetShard {
   Task<> open_added_drive(TargetDrive& drive) {
     co_await drive.open([this] { session_.send_registration(); });
     register_late_drive(drive);
+    if (drive.is_awaiting_move()) tasks_.spawn(open_moved_drive(drive));
+  }
+
+  Task<> open_moved_drive(TargetDrive& drive) {
+    co_await drive.wait_for_accepted_move();
+    co_await drive.open([this] { session_.send_registration(); });
+    register_late_drive(drive);
   }
 
   void register_late_drive(TargetDrive& drive) {
@@ -165,14 +178,17 @@ class Shard final : public TargetShard {
   Task<> release_unlisted_drives() {
     const auto is_member = [](const auto& entry) { return entry.second->is_member(); };
     while (std::exchange(is_releasing_, false)) {
-      for (const auto& drive : drives_) {
+      for (size_t index = 0; index < drives_.size();) {  // A reload can add drives during the wait.
+        TargetDrive* drive = drives_[index++].get();
         if (drive->is_released() || is_listed(*drive)) continue;
         if (drive->is_opening() ||
             (!drive->is_failed() && std::ranges::any_of(drive->get_replicas(), is_member))) {
           is_releasing_ = true;
         } else if (!session_.is_sealed()) {
+          co_await drive->release_lease();
+          if (drive->is_released()) continue;  // By the task of a later reload.
           drive->release();
-          std::erase_if(newest_drives_, [&](const auto& entry) { return entry.second == drive.get(); });
+          std::erase_if(newest_drives_, [&](const auto& entry) { return entry.second == drive; });
           server_.resume_connections();
           session_.send_registration();
         }
@@ -190,6 +206,7 @@ class Shard final : public TargetShard {
     // A drive without space could install no epoch, so the other drives do not wait for it.
     co_await drive.open(end_wait);
     end_wait();
+    if (drive.is_awaiting_move()) tasks_.spawn(open_moved_drive(drive));
     if (!is_started_ || !drive.is_open()) co_return;
     mark_coverage("drive_opened_late");
     register_late_drive(drive);

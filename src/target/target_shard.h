@@ -63,6 +63,8 @@ class TargetShard {
   virtual Task<Status> prepare_stop() = 0;
   // Stops serving permanently, and waits up to 2 s until the manager has the final commit sequences (E6).
   virtual Task<Status> seal() = 0;
+  // The last step of a clean stop: no drive completes a write afterwards.
+  virtual Task<> release_leases() = 0;
 };
 
 // Listens, then opens the drives and registers in the background. A bad drive is reported, not fatal.

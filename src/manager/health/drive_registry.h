@@ -3,6 +3,7 @@
 //
 // A drive that appears on another target or under another path may be a clone. It is held back as "moved"
 // until its previous location is known not to run it, so that it cannot displace a running original.
+// With the lease of another target it may even be that original, so its new target opens it only then.
 #pragma once
 
 #include "manager/health/failure_detector.h"
@@ -25,6 +26,9 @@ class DriveRegistry {
   void resolve_moved_drives() { resolve_moved_drives(false); }
   // Takes an operator's word that no unreachable original is running. Returns the drives that it registers.
   std::vector<Drive*> confirm_moved_drives() { return resolve_moved_drives(true); }
+  // The same statement for the drives that have the lease of another target. They register once they have
+  // opened. Returns their number. Call it before confirm_moved_drives().
+  size_t confirm_leased_drives();
   // Whether a clone that this term has accepted is gone, and its original is refused or seems rolled back.
   // Precondition: the metadata is not verified, so that this term has committed nothing.
   bool has_lost_accepted_clone() const;
@@ -36,6 +40,7 @@ class DriveRegistry {
 
   Identity identify_drive(const Shard& shard, const pb::DriveInventory& inventory) const;
   std::vector<Drive*> resolve_moved_drives(bool is_confirmed);
+  Drive& register_moved_drive(Shard& shard, const pb::DriveInventory& inventory);
   Drive& register_drive(Shard& shard, const pb::DriveInventory& inventory);
   void begin_incarnation(Drive& drive, const pb::DriveInventory& inventory);
   void mark_unknown_tails(Drive& drive);
@@ -46,8 +51,9 @@ class DriveRegistry {
   FailureDetector& detector_;
   Outbox& outbox_;
   std::map<SessionId, std::vector<pb::DriveInventory>> moved_drives_;
-  std::set<std::string> unconfirmed_uuids_;  // The drives with is_move_unconfirmed.
-  std::set<std::string> advanced_drives_;    // Whose commit sequence is unsaved.
+  std::set<std::string> unconfirmed_uuids_;                     // The drives with is_move_unconfirmed.
+  std::set<std::pair<std::string, uint64_t>> confirmed_moves_;  // UUID, and incarnation of the new target.
+  std::set<std::string> advanced_drives_;                       // Whose commit sequence is unsaved.
   std::string last_saved_uuid_;
   // By UUID of a drive that has moved while the metadata was not verified.
   std::map<std::string, std::string> committed_target_names_;

@@ -1,6 +1,8 @@
 """Two loop devices on one file stand for the two paths of a multipath drive."""
 
+import hashlib
 import shutil
+import signal
 
 import pytest
 
@@ -49,6 +51,7 @@ def test_format_refuses_a_second_path_and_accepts_a_copy(start_cluster, work_dir
     assert_refused(result, f"is a second path to {drive_path}")
 
     copy_sparse_file(drive_path, copy_path)
+    cluster.run("drive", "release-lease", copy_path, config=options["config"])
     cluster.run("drive", "format", copy_path, **options)
     cluster.verify_volume("data")
 
@@ -82,27 +85,59 @@ def test_second_path_on_another_target_is_not_written(start_cluster, exit_stack)
     assert is_unchanged
 
 
+def wait_for_second_state(cluster, state):
+    wait_until(
+        lambda: sorted(list_drive_states(cluster, "target-2")) == sorted([state, "up"]),
+        f"a drive that is {state}",
+    )
+
+
+def hash_drive(cluster):
+    with open(cluster.get_drive_path(TARGET), "rb") as file:
+        return hashlib.file_digest(file, "md5").digest()
+
+
 def test_running_target_keeps_its_drive_from_another_host(start_cluster, exit_stack):
     cluster = start_cluster(targets=2, drive_size="256M")
     hide_host_locks(cluster)
     start_with_second_path(cluster, exit_stack)
-    wait_for_refusal(cluster)
+    wait_for_second_state(cluster, "duplicate")
+    cluster.run("cluster", "confirm-drives")
     cluster.wait_until_healthy()
     fill_volume(cluster, cluster.create_volume("data", "16M"), MIB)
     assert list_drive_states(cluster, TARGET) == ["up"]
     cluster.verify_volume("data")
 
 
-def test_paused_target_stops_writing_after_a_takeover_from_another_host(start_cluster, exit_stack):
+def pause_and_start_second_path(start_cluster, exit_stack):
+    """Returns the cluster once target-2 waits for the move of the drive, which it has not changed."""
     cluster = start_cluster(targets=3, drive_size="256M")
     fill_volume(cluster, cluster.create_volume("data", "16M"), MIB)
     cluster.pause(TARGET)
+    # The manager closes the session of a target that stays silent.
+    wait_until(lambda: f"{TARGET} shard 0 disconnected" in cluster.read_log("manager-1"), "the timeout")
+    cluster.wait_until_healthy()
+    digest = hash_drive(cluster)
     hide_host_locks(cluster)
     start_with_second_path(cluster, exit_stack)
-    wait_until(
-        lambda: sum(state != "failed" for state in list_drive_states(cluster, "target-2")) == 2,
-        "the takeover",
-    )
+    wait_for_second_state(cluster, "moved")
+    assert hash_drive(cluster) == digest
+    return cluster
+
+
+def test_paused_target_keeps_its_drive_from_another_host(start_cluster, exit_stack):
+    cluster = pause_and_start_second_path(start_cluster, exit_stack)
+    cluster.resume(TARGET)
+    wait_for_second_state(cluster, "duplicate")
+    cluster.wait_until_healthy()
+    wait_until(lambda: list_drive_states(cluster, TARGET) == ["up"], "the return of the drive")
+    check_volume(cluster, "data", MIB)
+
+
+def test_paused_target_stops_writing_after_a_confirmed_move(start_cluster, exit_stack):
+    cluster = pause_and_start_second_path(start_cluster, exit_stack)
+    assert "confirmed the move of 1 " in cluster.run("cluster", "confirm-drives").stdout
+    wait_for_second_state(cluster, "up")
     cluster.pause("target-2")
     content = read_bytes(cluster.get_drive_path(TARGET), MIB // 2, 16 * MIB)
     cluster.resume(TARGET)
@@ -111,3 +146,35 @@ def test_paused_target_stops_writing_after_a_takeover_from_another_host(start_cl
     )
     is_unchanged = read_bytes(cluster.get_drive_path(TARGET), MIB // 2, 16 * MIB) == content
     assert is_unchanged
+
+
+@pytest.mark.parametrize("evidence", ["clean stop", "restart without the drive"])
+def test_drive_moves_to_another_host_without_an_operator(start_cluster, exit_stack, evidence):
+    cluster = start_cluster(targets=3, drive_size="256M")
+    fill_volume(cluster, cluster.create_volume("data", "16M"), MIB)
+    cluster.send_signal(signal.SIGTERM if evidence == "clean stop" else signal.SIGKILL, [TARGET])
+    cluster.wait_for_exit([TARGET])
+    if evidence != "clean stop":
+        cluster.wait_until_removed(TARGET, "data")
+        cluster.wait_until_healthy()
+    hide_host_locks(cluster)
+    start_with_second_path(cluster, exit_stack)
+    if evidence != "clean stop":
+        wait_for_second_state(cluster, "moved")
+        edit_config(cluster.directory / TARGET / "config.toml", drives=["missing.img"])
+        cluster.spawn(
+            TARGET,
+            [cluster.binary_path, "target", "run", "--config", cluster.directory / TARGET / "config.toml"],
+        )
+    wait_for_second_state(cluster, "up")
+    assert ("has the lease of" in cluster.read_log("target-2")) == (evidence != "clean stop")
+    check_volume(cluster, "data", MIB)
+
+
+def test_rebooted_target_takes_its_own_lease_without_a_manager(start_cluster):
+    cluster = start_cluster(targets=3, drive_size="256M")
+    cluster.kill(TARGET, "manager-1")
+    hide_host_locks(cluster)
+    cluster.start()
+    wait_until(lambda: list_drive_states(cluster, TARGET) == ["up"], "the return of the drive")
+    assert "has the lease of" not in cluster.read_log(TARGET)

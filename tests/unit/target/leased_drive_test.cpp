@@ -1,6 +1,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "store/medium_nonce.h"
+#include "target/lease_holder.h"
 #include "target/medium_claims.h"
 #include "unit/target/target_fixture.h"
 
@@ -52,6 +53,10 @@ class LeasedDriveTest : public testing::Test {
   void make_slots_unreadable() {
     for (const NonceSlot slot : {NonceSlot::kTarget, NonceSlot::kTakeoverRequest})
       disk->make_unreadable(uint64_t{to_integer(slot)} * kBlockSize);
+  }
+  std::optional<std::string> read_holder_name() {
+    const auto holder = simulation.run_task(read_lease_holder(contender, locks, "second"));
+    return holder ? std::optional(holder->target_name) : std::nullopt;
   }
   bool can_write(Drive& drive) {
     return simulation.run_task(write_nonce(drive, NonceSlot::kFormatCommand, 1)).is_ok();
@@ -147,20 +152,47 @@ TEST_F(LeasedDriveTest, NoSpaceForTheLeaseEndsAWrite) {
   EXPECT_EQ(wait_for_write().get_code(), ErrorCode::kIoError);
 }
 
-using KnownIssueOfLeases = LeasedDriveTest;
-
-TEST_F(KnownIssueOfLeases, SubmittedWriteDoesNotFollowATakeover) {
+// Not promised. A target therefore takes over only from an owner that is known to have stopped.
+TEST_F(LeasedDriveTest, SubmittedWriteCanFollowATakeover) {
   disk->faults.latency = 10ms;
   start_write(owner);
   simulation.run_for(1ms);
-  const bool is_written = is_written_after_takeover();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_written), "is_written");
+  EXPECT_TRUE(is_written_after_takeover());
 }
 
-TEST_F(KnownIssueOfLeases, FormatDetectsAPausedOwner) {
+TEST_F(LeasedDriveTest, PausedOwnerStaysTheHolderDespiteAnUnreadableSlot) {
   first_process.pause();
-  const Status status = simulation.run_task(check_no_lease(second_process, *disk->open(second_process)));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status.get_code(), ErrorCode::kBusy), "kBusy");
+  simulation.run_for(1h);
+  EXPECT_EQ(read_holder_name(), "first");
+  disk->make_unreadable(uint64_t{to_integer(NonceSlot::kTarget)} * kBlockSize);
+  EXPECT_EQ(read_holder_name(), "first");
+}
+
+TEST_F(LeasedDriveTest, NoWriteFollowsARelease) {
+  simulation.run_task(owner.release_lease());
+  start_write(owner);
+  EXPECT_EQ(wait_for_write().get_code(), ErrorCode::kTimeout);
+  EXPECT_EQ(read_holder_name(), std::nullopt);
+  owner.close();
+  EXPECT_EQ(wait_for_write().get_code(), ErrorCode::kIoError);
+}
+
+TEST_F(LeasedDriveTest, ReleaseWaitsForASubmittedWrite) {
+  disk->faults.latency = 5s;
+  start_write(owner);
+  simulation.run_for(1ms);
+  disk->faults.latency = 1ms;
+  simulation.run_task(owner.release_lease());
+  ASSERT_FALSE(write_status.has_value());
+  EXPECT_EQ(read_holder_name(), "first");
+}
+
+TEST_F(LeasedDriveTest, ReleaseKeepsTheLeaseOfASuccessor) {
+  first_process.pause();
+  ASSERT_TRUE(simulation.run_task(contender.acquire_lease(kDriveUuid, {})).is_ok());
+  first_process.resume();
+  simulation.run_task(owner.release_lease());
+  EXPECT_EQ(read_holder_name(), "second");
 }
 
 class SlowLeasedDrive : public testing::Test {
