@@ -34,6 +34,10 @@ bool is_block_intact(ByteSpan block, const HashedEntry& extent) {
          (extent.hash == 0 || compute_block_hash(block) == extent.hash);
 }
 
+bool is_hash_entry(const LogEntry& entry) {
+  return entry.get_kind() == EntryKind::kSettle && entry.segment.group_id == kHashGroupId;
+}
+
 void append_hash_entries(std::span<const uint32_t> hashes, std::vector<LogEntry>& entries) {
   for (size_t index = 0; index < hashes.size(); index += kHashesPerEntry) {
     HashArray values{};
@@ -51,7 +55,7 @@ std::vector<HashedEntry> list_data_extents(std::span<const LogEntry> entries) {
   for (size_t index = 0; index < entries.size(); index += get_entry_length(entries[index])) {
     const LogEntry& entry = entries[index];
     if (entry.is_write() && entry.extent.has_data()) extents.push_back({entry.extent});
-    if (entry.get_kind() != EntryKind::kSettle || entry.segment.group_id != kHashGroupId) continue;
+    if (!is_hash_entry(entry)) continue;
     const HashFields fields{entry.segment.index, entry.extent.checksum, entry.segment.layer_id,
                             entry.extent.version};
     for (const uint32_t hash : std::bit_cast<HashArray>(fields)) {

@@ -19,6 +19,7 @@ constexpr uint64_t count_hash_entries(uint64_t data_block_count) {
 
 uint32_t compute_block_hash(ByteSpan block);
 bool is_block_intact(ByteSpan block, const HashedEntry& extent);
+bool is_hash_entry(const LogEntry& entry);
 void append_hash_entries(std::span<const uint32_t> hashes, std::vector<LogEntry>& entries);
 // The extents with data that `entries` write, in order. The record of an earlier release has no hashes.
 std::vector<HashedEntry> list_data_extents(std::span<const LogEntry> entries);

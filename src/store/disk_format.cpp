@@ -19,13 +19,10 @@ bool is_power_of_two_between(uint32_t value, uint32_t minimum, uint32_t maximum)
 
 bool has_valid_fields(const Superblock& superblock) {
   const Geometry& geometry = superblock.geometry;
-  const LogPosition& log = superblock.log_start;
   return is_power_of_two_between(geometry.zone_size_bytes, kMinZoneSize, kMaxZoneSize) &&
          is_power_of_two_between(geometry.write_unit_bytes, kSectorSize, kBlockSize) &&
          geometry.get_zone_offset(geometry.zone_count) <= kMaxDriveSize &&
-         geometry.is_valid_zone(geometry.log_zone_count) && geometry.is_valid_zone(log.zone) &&
-         geometry.is_valid_zone(log.next_zone) && log.zone != log.next_zone && log.record_sequence != 0 &&
-         log.offset_bytes <= geometry.zone_size_bytes && log.offset_bytes % geometry.write_unit_bytes == 0 &&
+         geometry.is_valid_zone(geometry.log_zone_count) && superblock.log_start.is_valid(geometry) &&
          superblock.drive_uuid.back() == 0 && superblock.cluster_id.back() == 0;
 }
 
@@ -36,6 +33,12 @@ bool Geometry::is_valid_block(Sector sector) const {
   return to_integer(sector) < get_zone_offset(zone_count) / kSectorSize && offset_bytes >= zone_size_bytes &&
          (offset_bytes & (write_unit_bytes - 1)) == 0 &&
          (offset_bytes & (zone_size_bytes - 1)) + kBlockSize <= zone_size_bytes;
+}
+
+bool LogPosition::is_valid(const Geometry& geometry) const {
+  return geometry.is_valid_zone(zone) && geometry.is_valid_zone(next_zone) && zone != next_zone &&
+         record_sequence != 0 && offset_bytes <= geometry.zone_size_bytes &&
+         offset_bytes % geometry.write_unit_bytes == 0;
 }
 
 bool MapEntry::is_valid(const Geometry& geometry) const {
@@ -64,6 +67,30 @@ Result<Superblock> decode_superblock(ByteSpan bytes) {
     return Status(ErrorCode::kDataLoss, "the superblock is damaged");
   }
   return superblock;
+}
+
+std::vector<LogEntry> encode_record_change(const RecordChange& change) {
+  const auto& [key, value] = change;
+  const LogEntry header = LogEntry::make_record_header(
+      value ? EntryKind::kPutRecord : EntryKind::kEraseRecord, key.size(), value ? value->size() : 0);
+  std::vector<LogEntry> entries(get_entry_length(header));
+  entries.front() = header;
+  const auto value_start =
+      std::ranges::copy(to_bytes(key), std::as_writable_bytes(std::span(entries).subspan(1)).begin()).out;
+  if (value) std::ranges::copy(to_bytes(*value), value_start);
+  return entries;
+}
+
+std::optional<RecordChange> decode_record_change(std::span<const LogEntry> entries) {
+  const LogEntry& header = entries.front();
+  TWINBLOCK_CHECK(header.is_record_change());
+  if (get_entry_length(header) > entries.size()) return std::nullopt;
+  const std::string_view text = to_text(std::as_bytes(entries.first(get_entry_length(header)).subspan(1)));
+  if (header.get_key_size_bytes() > text.size()) return std::nullopt;
+  RecordChange change{std::string(text.substr(0, header.get_key_size_bytes()))};
+  if (header.get_kind() == EntryKind::kPutRecord)
+    change.value = text.substr(header.get_key_size_bytes(), header.get_value_size_bytes());
+  return change;
 }
 
 uint32_t compute_record_checksum(const RecordHeader& header, std::span<const LogEntry> entries) {

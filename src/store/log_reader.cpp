@@ -49,7 +49,7 @@ class LogReader {
     LogPosition last_position;
     if (is_rule_enabled(ProtocolRule::kR7Watermark))
       watermark_ = co_await read_watermark(drive_, superblock_);
-    end.has_watermark = watermark_.has_value();
+    if (watermark_) end.watermark_sequence = watermark_->record_sequence;
     for (uint32_t reread_count = 0;;) {
       auto record = co_await read_record(end.position);
       if (!record.is_ok()) co_return record.get_status();
@@ -114,6 +114,12 @@ class LogReader {
     co_return true;
   }
 
+  Task<Result<std::optional<LogRecord>>> read_record(LogPosition position) {
+    auto record = co_await read_record(position, false);
+    if (record.is_ok() && !record->has_value()) record = co_await read_record(position, true);
+    co_return record;
+  }
+
  private:
   bool is_above_watermark(uint64_t record_sequence) const {
     return watermark_ && record_sequence > watermark_->record_sequence;
@@ -176,12 +182,6 @@ class LogReader {
     auto record = decode_loaded_record(offset_bytes);
     if (record && record->header.record_sequence != record_sequence) record.reset();
     return record;
-  }
-
-  Task<Result<std::optional<LogRecord>>> read_record(LogPosition position) {
-    auto record = co_await read_record(position, false);
-    if (record.is_ok() && !record->has_value()) record = co_await read_record(position, true);
-    co_return record;
   }
 
   Task<Result<std::optional<LogRecord>>> read_record(LogPosition position, bool is_copy) {
@@ -255,7 +255,7 @@ class LogReader {
                              drive_.get_path(), position.record_sequence, *successor);
       }
     }
-    if (watermark_ && watermark_->commit_sequence > position.commit_sequence) co_return true;
+    may_have_record |= watermark_ && watermark_->commit_sequence > position.commit_sequence;
     co_return may_have_record && !is_above_watermark(position.record_sequence);
   }
 
@@ -339,6 +339,13 @@ Task<Result<LogEnd>> replay_log(Drive& drive, const Superblock& superblock,
                                 std::function<Status(const LogRecord&)> apply) {
   LogReader reader(drive, superblock);
   co_return co_await reader.replay(std::move(apply));
+}
+
+Task<std::optional<LogRecord>> read_log_record(Drive& drive, const Superblock& superblock,
+                                               LogPosition position) {
+  LogReader reader(drive, superblock);
+  auto record = co_await reader.read_record(position);
+  co_return record.is_ok() ? std::move(*record) : std::nullopt;
 }
 
 Task<bool> is_log_intact(Drive& drive, const Superblock& superblock, uint64_t last_sequence,

@@ -28,8 +28,8 @@ std::optional<LogRecord> decode_record(const Geometry& geometry, uint64_t salt, 
 
 struct LogEnd {
   LogPosition position;
-  bool has_unknown_tail = false;  // A record at `position` has damaged or unreadable entries.
-  bool has_watermark = false;
+  bool has_unknown_tail = false;               // A record at `position` has damaged or unreadable entries.
+  std::optional<uint64_t> watermark_sequence;  // The record that an intact watermark names.
   std::optional<TornRecord> torn_record;  // Before `position`. The superblock lacks it, but has room for it.
   bool has_degraded_record = false;
   std::set<uint64_t> stale_copy_offsets;  // Where a header copy of a record at `position` may be.
@@ -40,6 +40,10 @@ struct LogEnd {
 // unreadable.
 Task<Result<LogEnd>> replay_log(Drive& drive, const Superblock& superblock,
                                 std::function<Status(const LogRecord&)> apply);
+
+// Returns the record at `position`, if a copy of its header and entries is intact. Writes nothing.
+Task<std::optional<LogRecord>> read_log_record(Drive& drive, const Superblock& superblock,
+                                               LogPosition position);
 
 // Whether replay_log() would find both copies of all records up to `last_sequence`. Writes nothing.
 Task<bool> is_log_intact(Drive& drive, const Superblock& superblock, uint64_t last_sequence,

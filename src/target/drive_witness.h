@@ -13,6 +13,8 @@
 
 namespace twinblock {
 
+struct DriveRecords;
+
 // Consecutive incarnations that committed only the history share one entry, with incarnation 0, so that a
 // crash loop does not displace the incarnation that served.
 void append_start(pb::IncarnationHistory& history, uint64_t incarnation, uint64_t opened_commit_sequence);
@@ -25,6 +27,10 @@ class DriveWitness {
   Task<Status> start(ShardContext& shard, BlockStore& store, const Drive& drive,
                      std::function<void(const Status&)> on_no_space);
 
+  // R7, after start(). Applies a commit that an earlier start could not read, and then records that the drive
+  // has retained it, so that its witness proves the replicas again. Precondition: the store keeps such a
+  // commit.
+  Task<Status> restore_unknown_tail(BlockStore& store, const DriveRecords& records);
   void add_to_inventory(pb::DriveInventory& inventory) const;
 
  private:

@@ -1,4 +1,4 @@
-"""A drive changes its format only at feature level 2, and earlier releases then refuse it."""
+"""A drive converts to the current format as it opens, and earlier releases then refuse it."""
 
 import struct
 
@@ -22,21 +22,15 @@ def restart_processes(cluster, binary_path, *process_ids):
 
 
 @all_releases
-def test_earlier_release_opens_a_drive_at_level_1_and_refuses_it_later(stopped_cluster, release_directory):
+def test_drive_converts_and_its_release_then_refuses_it(stopped_cluster, release_directory):
     cluster, previous_binary_path = stopped_cluster, release_directory / "twinblock"
     install_binary(cluster, previous_binary_path)
     cluster.start(targets=2, drive_size="64M")
     fill_volume(cluster, cluster.create_volume("old", "8M"), 8 * MIB)
-    if cluster.get_status().get("feature_level", 1) == 1:
-        restart_processes(cluster, TWINBLOCK, TARGET)
-        cluster.wait_until_healthy()
-        fill_volume(cluster, cluster.create_volume("mixed", "8M"), 8 * MIB)
-        restart_processes(cluster, previous_binary_path, TARGET)
-        cluster.wait_until_healthy()
-        cluster.verify_volume("mixed")
+    assert read_format_versions(cluster) <= {1, 2}
 
     restart_processes(cluster, TWINBLOCK, *cluster.list_process_ids())
-    wait_until(lambda: read_format_versions(cluster) == {2}, "format version 2")
+    wait_until(lambda: read_format_versions(cluster) == {3}, "format version 3")
     cluster.wait_until_healthy()
     check_volume(cluster, "old", 8 * MIB)
     cluster.verify_volume("old")
@@ -45,6 +39,6 @@ def test_earlier_release_opens_a_drive_at_level_1_and_refuses_it_later(stopped_c
     content = cluster.get_drive_path(TARGET).read_bytes()
     install_binary(cluster, previous_binary_path)
     cluster.start(only=TARGET)
-    wait_until(lambda: "disk format version 2 is not supported" in cluster.read_log(TARGET), "the refusal")
+    wait_until(lambda: "disk format version 3 is not supported" in cluster.read_log(TARGET), "the refusal")
     is_unchanged = cluster.get_drive_path(TARGET).read_bytes() == content
     assert is_unchanged

@@ -1,6 +1,4 @@
 // Reads that return wrong bytes from an intact medium.
-#include <gtest/gtest-spi.h>
-
 #include "unit/store/store_harness.h"
 
 namespace twinblock {
@@ -240,22 +238,6 @@ TEST_F(TransientFaultTest, LastCommitReturnsAfterAFaultThatOutlastsAStart) {
   misread(0, 0);
   simulation.run_for(1s);
   EXPECT_TRUE(std::ranges::equal(simulation.run_task(store->read_torn_data(block)), make_block(0, 10)));
-}
-
-using KnownIssueOfTransientFaults = TransientFaultTest;
-
-TEST_F(KnownIssueOfTransientFaults, LastCommitReturnsAfterAFaultInBothCopiesOfItsEntries) {
-  write({0, 1, 10});
-  const uint64_t data_offset = find_first_block();
-  for (int count = 0; count < 2; ++count) {
-    stop();
-    for (const uint64_t header_offset : {data_offset - kSectorSize, data_offset + kBlockSize})
-      disk->flip_bit(header_offset + sizeof(store::RecordHeader));
-    restart();
-    ASSERT_EQ(store->get_statistics().discarded_record_count, 1U);
-  }
-  const bool is_restored = has_block(0, 10);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_restored), "is_restored");
 }
 
 }  // namespace

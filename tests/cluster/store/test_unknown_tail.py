@@ -1,0 +1,47 @@
+"""A last commit whose entries one start cannot read."""
+
+import struct
+
+from drive_support import SECTOR_SIZE, flip_bit, read_bytes, read_header_salts
+from harness.machine import wait_until
+from recovery_support import BLOCK_SIZE, MIB, make_block, open_volume, start_with_spare_target
+
+
+def list_last_commit_headers(drive_path):
+    """Returns the offsets of the headers of the last commit, and of the records without a change after it."""
+    content, salts = read_bytes(drive_path, 0, 16 * MIB), read_header_salts(drive_path)
+    commit_sequences = {
+        offset: struct.unpack_from("<Q", content, offset + 24)[0]
+        for offset in range(0, len(content), SECTOR_SIZE)
+        if content[offset + 8 : offset + 16] in salts
+    }
+    last_sequence = max(commit_sequences.values())
+    return [offset for offset, sequence in commit_sequences.items() if sequence == last_sequence]
+
+
+def test_last_copy_needs_no_confirmation_once_its_last_commit_is_readable(start_cluster):
+    cluster = start_with_spare_target(start_cluster, ["data"])
+    drive_path = cluster.get_drive_path("target-1")
+    with open_volume(cluster, "data") as handle:
+        handle.pwrite(make_block("old", 0), 0)
+        handle.pwrite(make_block("new", 0), 0)
+        cluster.pause("manager-1", "target-1", "target-2")
+        cluster.kill("manager-1", "target-1", "target-2")
+        header_offsets = list_last_commit_headers(drive_path)
+
+        def toggle_fault_and_start():
+            for offset in header_offsets:
+                flip_bit(drive_path, offset)
+            cluster.start(only="target-1")
+
+        cluster.start(only="manager-1")
+        toggle_fault_and_start()
+        wait_until(
+            lambda: "--accept-torn-blocks" in str(cluster.get_status()["problems"]),
+            "the wait for an operator",
+        )
+        cluster.kill("target-1")
+        toggle_fault_and_start()
+        cluster.run("target", "drain", "target-2", no_wait=True)  # Ends the wait of a cold start.
+        cluster.wait_until_healthy()
+        assert handle.pread(BLOCK_SIZE, 0) == make_block("new", 0)
