@@ -63,6 +63,7 @@ One file for each design decision, with its options, figures and failed attempts
 - [Slow targets and partial partitions](decisions/slow-targets.md)
 - [Space with overcommit](decisions/space.md)
 - [Store layout](decisions/store-layout.md)
+- [Version lists and received versions in drive format 3](decisions/version-lists.md)
 - [Store write path and background work](decisions/store-write-path.md)
 - [Live upgrades from the previous release only](decisions/supported-upgrades.md)
 - [Admission, gates and flow control in the target](decisions/target-admission.md)
