@@ -45,6 +45,8 @@ One file for each design decision, with its options, figures and failed attempts
 - [Overload](decisions/overload.md)
 - [Classifying a peer once](decisions/peer-classification.md)
 - [Placement](decisions/placement.md)
+- [A salvage that destroys nothing](decisions/preserved-versions.md)
+- [Which unsettled writes a salvage may keep](decisions/received-versions.md)
 - [Recorded deletions and the owner of the metadata](decisions/recorded-deletions.md)
 - [Comparing and throttling in the copy](decisions/recovery-copy.md)
 - [Storms that feed themselves](decisions/request-storms.md)

@@ -47,6 +47,9 @@ struct Version {
 
 constexpr Version make_version(Token token, uint64_t minor) { return {to_integer(token), minor}; }
 
+// The higher bits of a layer id select a layer of the volume. See target/recovery/version_layers.h.
+constexpr int kVolumeIdBitCount = 56;
+
 // The first layer of a volume has the id of that volume.
 constexpr LayerId get_first_layer_id(VolumeId volume_id) { return LayerId{to_integer(volume_id)}; }
 
@@ -55,8 +58,10 @@ struct SegmentId {
   GroupId group_id{};
   uint32_t index = 0;
   LayerId layer_id{};
-  // For authorization, layouts and fairness. Each volume has exactly one layer.
-  constexpr VolumeId get_volume_id() const { return VolumeId{to_integer(layer_id)}; }
+  // For authorization, layouts and fairness.
+  constexpr VolumeId get_volume_id() const {
+    return VolumeId{to_integer(layer_id) & ((uint64_t{1} << kVolumeIdBitCount) - 1)};
+  }
   auto operator<=>(const SegmentId&) const = default;
 };
 

@@ -24,6 +24,15 @@ inline std::optional<int> find_lock_owner(const pb::GroupRecord& group) {
   return std::nullopt;
 }
 
+// Removes what only recovery agents and a metadata recovery read, which can take tens of KiB.
+inline pb::GroupRecord make_client_record(pb::GroupRecord group) {
+  group.clear_kept_versions();
+  group.clear_source_histories();
+  group.clear_unmirrored_writes();
+  group.clear_mirrored_writes();
+  return group;
+}
+
 inline const pb::Replica* find_replica(const pb::GroupRecord& group, std::string_view drive_uuid) {
   for (const pb::Replica& replica : group.replicas()) {
     if (replica.drive_uuid() == drive_uuid) return &replica;

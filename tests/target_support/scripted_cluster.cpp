@@ -39,6 +39,7 @@ bool contains_epoch(const Confirmations& confirmations, uint32_t epoch) {
 void ScriptedTarget::on_message(pb::ControlMessage& message) {
   if (message.has_hello()) {
     message.mutable_leadership()->set_term(1);
+    message.mutable_leadership()->set_feature_level(to_integer(feature_level));
     channel->send(message);
   }
   if (message.has_ping()) channel->send(message);
@@ -129,6 +130,7 @@ void ScriptedCluster::plan_epoch(const std::vector<Member>& members, pb::GroupPh
     replica.set_address(target.registration.address());
     replica.set_state(member.join_epoch == 0 ? pb::REPLICA_STATE_IN_SYNC : pb::REPLICA_STATE_SYNCING);
     replica.set_join_epoch(member.join_epoch);
+    replica.set_has_version_layers(true);
     replica.set_has_unknown_tail(member.has_unknown_tail);
     replica.set_has_damaged_map(member.has_damaged_map);
     replica.set_is_unproven(member.is_unproven || member.has_unknown_tail);

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "protocol/control_channel.h"
+#include "protocol/feature_level.h"
 #include "sim_environment/simulation.h"
 #include "target/target_shard.h"
 #include "target_support/raw_client.h"
@@ -29,6 +30,7 @@ struct ScriptedTarget final : ControlChannel::Handler {
   sim::Process* process = nullptr;
   std::vector<std::shared_ptr<sim::Disk>> disks;
   TargetShardOptions options;
+  FeatureLevel feature_level = kHighestFeatureLevel;  // Announced to it at each start.
   std::unique_ptr<TargetShard> shard;
   std::unique_ptr<ControlChannel> channel;
   pb::RegisterShard registration;

@@ -55,14 +55,14 @@ class AgentMirrorClient final : public MirrorClient {
     co_return ReplicaReply{fan_out.get_reply(replica_index), std::move(views[replica_index].content)};
   }
 
-  Task<Status> write_replica(int replica_index, BlockRange range, Epoch epoch, RunSpan runs,
+  Task<Status> write_replica(int replica_index, BlockRange range, Epoch epoch, RunSpan runs, ByteSpan data,
                              TimePoint deadline) override {
     const auto group = find_group(range, epoch);
     if (!group.is_ok()) co_return group.get_status();
     const IoContext io(requester_, clock_, deadline);
     const EpochContext context(io, **group);
     ReplicaFanOut fan_out(context, range);
-    fan_out.set_payload(runs, {});
+    fan_out.set_payload(runs, data);
     fan_out.send(to_mask(replica_index), Opcode::kRepairWrite);
     co_return co_await fan_out;
   }

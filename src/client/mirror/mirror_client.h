@@ -37,9 +37,9 @@ class MirrorClient {
   virtual Task<Result<ReplicaReply>> call_replica(int replica_index, RequestHeader header,
                                                   TimePoint deadline) = 0;
 
-  // One repair write of runs without data, to one replica of `epoch`.
+  // One repair write, to one replica of `epoch`.
   virtual Task<Status> write_replica(int replica_index, BlockRange range, Epoch epoch, RunSpan runs,
-                                     TimePoint deadline) = 0;
+                                     ByteSpan data, TimePoint deadline) = 0;
 
   // A linearizable read of at most kMaxDataBlockCount blocks, with repair.
   virtual Task<Status> read_range(BlockRange range, Epoch epoch, RunBuffer& result, TimePoint deadline) = 0;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/simulation_hooks.h"
+#include "manager/groups/lost_blocks.h"
 
 namespace twinblock::manager {
 namespace {
@@ -67,7 +68,8 @@ std::map<GroupId, const pb::UnreadableBlocks*> list_unreadable_blocks(const Clus
 
 bool may_hold_unreadable_blocks(const Group& group, const ReplicaAssignment& assignment) {
   return !(group.is_eligible(assignment) && assignment.is_running()) && !assignment.is_superfluous &&
-         has_unreadable_blocks(group) && is_rule_enabled(ProtocolRule::kR8FormerReplicas);
+         (has_unreadable_blocks(group) || may_hold_lost_versions(group, assignment)) &&
+         is_rule_enabled(ProtocolRule::kR8FormerReplicas);
 }
 
 bool needs_former_replica(const Group& group) {

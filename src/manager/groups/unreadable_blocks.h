@@ -20,7 +20,7 @@ bool has_unreadable_blocks(const Group& group);
 std::map<GroupId, const pb::UnreadableBlocks*> list_unreadable_blocks(const ClusterState& state);
 
 // Such a replica is not deleted. It rejoins as syncing until it has completed a copy, which repairs what it
-// can.
+// can and supplies its versions of lost blocks (R12).
 bool may_hold_unreadable_blocks(const Group& group, const ReplicaAssignment& assignment);
 bool needs_former_replica(const Group& group);
 // Whether a running member on `drive` has damaged blocks that no replica could restore. A later read there

@@ -144,7 +144,7 @@ Group& ClusterState::add_group(GroupId id, uint32_t copy_count) {
   Group& group = groups[id];
   group.stored.record_.active.set_group_id(to_integer(id));
   edit_group(group).active.set_copy_count(copy_count);
-  group.encoded_active = group.get_active().SerializeAsString();
+  group.encoded_active = make_client_record(group.get_active()).SerializeAsString();
   return group;
 }
 
@@ -180,7 +180,7 @@ void ClusterState::remove_assignment(Group& group, const Drive& drive) {
 
 void ClusterState::set_active_record(Group& group, pb::GroupRecord record) {
   edit_group(group).active = std::move(record);
-  group.encoded_active = group.get_active().SerializeAsString();
+  group.encoded_active = make_client_record(group.get_active()).SerializeAsString();
   for (ReplicaAssignment& assignment : group.assignments)
     assignment.replica = find_replica(group.get_active(), assignment.stored->drive_uuid());
 }

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "base/quoted_text.h"
+#include "manager/groups/lost_blocks.h"
 #include "manager/groups/unreadable_blocks.h"
 #include "protocol/group_record.h"
 
@@ -34,10 +35,15 @@ void add_lost_blocks(const ClusterState& state, ProblemList& problems) {
   uint64_t block_count = 0;
   std::vector<std::string> ranges;
   std::set<VolumeId> volume_ids;
+  std::set<std::string> kept_target_names;
   ProblemScope scope{.key = "marks"};
   for (const auto& [group_id, report] : select_largest_reports(state)) {
     const Group& group = state.groups.at(group_id);
     block_count += report->block_count();
+    for (const ReplicaAssignment& assignment : group.assignments) {
+      if (may_hold_lost_versions(group, assignment))
+        kept_target_names.insert(assignment.drive->target->get_name());
+    }
     for (const pb::LostRange& range : report->ranges()) {
       const auto volume = group.volumes.find(VolumeId{range.volume_id()});
       if (volume == group.volumes.end() || !volume_ids.insert(volume->first).second) continue;
@@ -47,11 +53,19 @@ void add_lost_blocks(const ClusterState& state, ProblemList& problems) {
     }
   }
   if (scope.volumes.empty()) return;
-  problems.add_problem(
-      pb::PROBLEM_CAUSE_LOST_BLOCKS,
+  std::string description =
       fmt::format("{} blocks fail reads because a salvage or damaged metadata has lost them (at {})",
-                  block_count, fmt::join(ranges, ", ")),
-      "list them with `twinblock volume verify`, and restore them from a backup or discard them",
+                  block_count, fmt::join(ranges, ", "));
+  if (!kept_target_names.empty()) {
+    description += fmt::format("; the former replicas on {} are kept until their versions of them are copied",
+                               fmt::join(kept_target_names, ", "));
+  }
+  problems.add_problem(
+      pb::PROBLEM_CAUSE_LOST_BLOCKS, std::move(description),
+      "list them with `twinblock volume verify`, and restore them from a backup or discard them; or run "
+      "`twinblock volume salvage NAME --accept-unproven-blocks` to use the versions that the drives keep, "
+      "which "
+      "may be old data",
       std::move(scope));
 }
 

@@ -115,7 +115,8 @@ Json convert_reply_to_json(const pb::AdminRequest& request, const pb::AdminReply
   Json result = reply.has_volume() ? convert_volume_to_json(reply) : Json::object();
   if (request.has_salvage_volume()) {
     Json fields = convert_to_json(reply);
-    for (const char* key : {"lost_ranges", "unlisted_volume_names"}) result[key] = std::move(fields[key]);
+    for (const char* key : {"lost_ranges", "accepted_ranges", "unlisted_volume_names"})
+      result[key] = std::move(fields[key]);
   }
   if (!reply.message().empty()) result["message"] = reply.message();
   return result;

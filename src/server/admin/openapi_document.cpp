@@ -34,7 +34,8 @@ class SchemaBuilder {
     Json volume = schemas_["VolumeRecord"]["properties"];
     for (const char* key : {"reservation", "attachments"})
       volume[key] = schemas_["VolumeState"]["properties"][key];
-    for (const char* key : {"groups", "lost_ranges", "unlisted_volume_names", "message", "used_bytes"})
+    for (const char* key :
+         {"groups", "lost_ranges", "accepted_ranges", "unlisted_volume_names", "message", "used_bytes"})
       volume[key] = reply[key];
     schemas_["Volume"] = make_object(volume);
     schemas_["VolumeList"] =

@@ -8,6 +8,7 @@
 #include "target/recovery/lost_page_restorer.h"
 #include "target/recovery/range_digest.h"
 #include "target/recovery/run_cursor.h"
+#include "target/recovery/version_layers.h"
 #include "target/replica.h"
 
 namespace twinblock {
@@ -108,11 +109,16 @@ Task<> DataConnection::run_queued_request(DataRequest request, Replica& replica)
 
 void DataConnection::execute_request(DataRequest& request, Replica* replica) {
   const RequestHeader& header = request.header;
+  if (is_version_layer(header.range.segment.layer_id)) [[unlikely]]
+    return tasks_.spawn(run_version_layer_request(header, *replica, {request.runs, Buffer(request.data)}));
   LockTable& locks = replica->get_locks();
   switch (header.opcode) {
     case Opcode::kWrite:
     case Opcode::kLockedWrite:
+      return handle_write(request, *replica);
     case Opcode::kRepairWrite:
+      if (replica->must_preserve_versions() && std::ranges::any_of(request.runs, is_lost))
+        return tasks_.spawn(run_preserving_write(request, *replica));
       return handle_write(request, *replica);
     case Opcode::kSettle:
       // R8: a version that only this replica holds must not look acknowledged.

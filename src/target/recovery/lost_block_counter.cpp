@@ -1,6 +1,7 @@
 #include "target/recovery/lost_block_counter.h"
 
 #include "protocol/lost_range_list.h"
+#include "target/recovery/version_layers.h"
 
 namespace twinblock {
 namespace {
@@ -9,9 +10,15 @@ constexpr int kPauseFactor = 20;  // Of the duration of a scan.
 
 }  // namespace
 
+std::map<SegmentId, uint64_t> LostBlockCounter::list_hints() const {
+  std::map<SegmentId, uint64_t> hints = store_.list_loss_hints();
+  std::erase_if(hints, [](const auto& hint) { return is_version_layer(hint.first.layer_id); });
+  return hints;
+}
+
 void LostBlockCounter::update_counts() {
   if (!tasks_.is_empty()) return;
-  std::map<SegmentId, uint64_t> hints = store_.list_loss_hints();
+  std::map<SegmentId, uint64_t> hints = list_hints();
   std::erase_if(counts_, [&](const auto& entry) { return !hints.contains(entry.first); });
   if (!hints.empty()) tasks_.spawn(count_segments(std::move(hints)));
 }
@@ -66,6 +73,11 @@ void LostBlockCounter::add_to_report(pb::DriveReport& report) const {
     blocks.set_block_count(std::min<uint64_t>(blocks.block_count() + count.block_count, UINT32_MAX));
     if (listed_volumes.emplace(segment.group_id, segment.get_volume_id()).second)
       *blocks.add_ranges() = count.first_range;
+  }
+  for (const auto& [segment, change_count] : list_hints()) {
+    const auto count = counts_.find(segment);
+    if (count == counts_.end() || count->second.change_count != change_count)
+      groups[segment.group_id].set_group_id(to_integer(segment.group_id));
   }
   for (auto& [group_id, blocks] : groups) *report.add_lost_blocks() = std::move(blocks);
 }

@@ -25,6 +25,7 @@ class LostBlockCounter {
     pb::LostRange first_range;
   };
 
+  std::map<SegmentId, uint64_t> list_hints() const;
   Task<> count_segments(std::map<SegmentId, uint64_t> hints);
   Task<> count_segment(SegmentId segment, SegmentCount count);
 

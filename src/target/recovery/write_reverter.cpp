@@ -48,7 +48,7 @@ Task<> WriteReverter::revert_segments(VolumeId volume_id, std::function<bool()> 
       while (!runs->empty() && !context_.is_deleted(range.segment)) {
         mark_coverage("fenced_write_reverted");
         const Status status = co_await context_.agent.repair_client->write_replica(
-            get_mirror_index(), range, context_.get_epoch(), to_span(*runs), context_.get_deadline());
+            get_mirror_index(), range, context_.get_epoch(), to_span(*runs), {}, context_.get_deadline());
         if (status.is_ok()) break;
         co_await context_.wait_before_retry(status);
       }

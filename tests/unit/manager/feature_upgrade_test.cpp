@@ -87,5 +87,35 @@ TEST_F(FeatureUpgradeTest, TargetOfThePreviousReleaseKeepsLevel2AndIsRefusedAtLe
   EXPECT_EQ(get_status().shard_count(), 2);
 }
 
+TEST_F(FeatureUpgradeTest, SalvageAtLevel2NeedsOnlyItsSourcesToBeUpgraded) {
+  stop_at_level(FeatureLevel::kLevel2);
+  for (StubTarget& target : targets) {
+    target.runs_previous_release = true;
+    target.start();
+  }
+  start_manager_process(0);
+  ASSERT_TRUE(wait_for_health("ok"));
+  set_copies_completing(false);
+  StubTarget& former = get_replica_target(0);
+  StubTarget& destroyed = get_replica_target(1);
+  destroyed.received_versions.emplace();
+  restart_target(former, true);
+  EXPECT_FALSE(get_group().has_kept_versions());
+  destroyed.crash();
+  ASSERT_TRUE(wait_for_health("unavailable"));
+  EXPECT_THAT(run_admin("salvage_volume { name: 'v' }").get_status().get_message(),
+              testing::HasSubstr("upgrade and restart it"));
+
+  for (StubTarget& target : targets) {
+    if (&target != &destroyed) restart_target(target, false);
+  }
+  set_copies_completing(true);
+  expect_admin("salvage_volume { name: 'v' }");
+  EXPECT_TRUE(get_group().replicas(0).has_version_layers());
+  EXPECT_THAT(
+      run_admin("salvage_volume { name: 'v' accept_unproven_blocks: true }").get_status().get_message(),
+      testing::HasSubstr("needs feature level 3"));
+}
+
 }  // namespace
 }  // namespace twinblock::manager

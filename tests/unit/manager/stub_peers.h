@@ -73,7 +73,8 @@ class StubTarget final : private ManagerConnection::Handler {
   bool crashes_after_registration = false;
   bool is_out_of_repair_space = false;
   std::vector<pb::VersionedRange> unsettled_ranges;
-  std::set<uint64_t> active_attachments;  // Reported as just used.
+  std::optional<pb::VersionSet> received_versions;  // Reported with every install.
+  std::set<uint64_t> active_attachments;            // Reported as just used.
   std::vector<std::string> unreachable_targets;
   std::function<bool(const std::string& target_name)> can_reach;  // Without it, probes have no result.
   uint32_t busy_percent = 0;

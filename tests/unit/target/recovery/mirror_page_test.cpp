@@ -131,6 +131,7 @@ TEST_P(MergedPageTest, OverwrittenBlockKeepsItsNewContent) {
 }
 
 TEST_F(MirrorPageTest, PageOfAMirrorWaitsForFeatureLevel3) {
+  for (const auto& target : targets) target->feature_level = FeatureLevel::kLevel2;
   lose_pages_in_merge();
   end_fault(1);
   expect_blocks("lost", "lost");

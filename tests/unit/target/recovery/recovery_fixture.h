@@ -11,7 +11,10 @@ namespace twinblock::test {
 // A sparse 2 TiB volume, active in epoch 1 on targets 0 and 1. Target 2 is spare.
 class RecoveryTest : public testing::Test, public ScriptedCluster {
  protected:
-  RecoveryTest() : ScriptedCluster(3, uint64_t{1} << 29, 256 << 20) { activate_epoch({{0}, {1}}); }
+  explicit RecoveryTest(uint64_t volume_block_count = uint64_t{1} << 29, uint64_t disk_size_bytes = 256 << 20)
+      : ScriptedCluster(3, volume_block_count, disk_size_bytes) {
+    activate_epoch({{0}, {1}});
+  }
 
   Version take_version() { return make_version(make_token(Epoch{1}, 1), ++sequence_); }
   void fill_blocks(const std::vector<int>& target_indexes, uint32_t block_count, char fill) {

@@ -1,0 +1,18 @@
+// R12: the targets keep the versions of a lost block until it is overwritten. The manager lets a replica that
+// a salvage did not read supply its versions before it is deleted, and passes on an operator's acceptance.
+#pragma once
+
+#include "manager/state/cluster_state.h"
+
+namespace twinblock::manager {
+
+// Call when the assignment's drive has registered with the group's replica.
+void record_missed_salvage(ClusterState& state, Group& group, ReplicaAssignment& assignment);
+// Whether the replica may have a version of a lost block that the in_sync replicas lack.
+bool may_hold_lost_versions(const Group& group, const ReplicaAssignment& assignment);
+
+// Adds the requested acceptance, if any, to the planned record.
+void add_block_acceptance(const Group& group, pb::GroupRecord& next);
+void handle_acceptance_result(ClusterState& state, Group& group, const pb::AcceptanceResult& result);
+
+}  // namespace twinblock::manager

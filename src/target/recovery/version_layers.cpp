@@ -1,0 +1,140 @@
+#include "target/recovery/version_layers.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "client/io/io_context.h"
+#include "target/recovery/run_cursor.h"
+
+namespace twinblock {
+namespace {
+
+void append_run(RunBuffer& result, BlockRun run, ByteSpan data) {
+  run.version = std::max(run.version, kUnwrittenVersion);
+  result.runs.push_back(run);
+  result.data.append(data);
+}
+
+Task<Status> read_current_content(BlockStore& store, BlockRange range, ReadMode mode, RunBuffer& result) {
+  TWINBLOCK_CO_RETURN_IF_ERROR(co_await store.read(range, mode, result));
+  range.block_count = result.covered_block_count;
+  if (store.list_hidden_runs(range).empty() &&
+      std::ranges::none_of(result.runs, [](const BlockRun& run) { return run.has_flag(kRunTorn); }))
+    co_return Status();
+  result = {};
+  co_return co_await store.read_hidden_content(range, result);
+}
+
+Task<Status> read_replaced_versions(BlockStore& store, BlockRange range, uint8_t rank, RunBuffer& result) {
+  RunBuffer unsettled;
+  TWINBLOCK_CO_RETURN_IF_ERROR(co_await read_current_content(store, range, ReadMode::kMetadata, unsettled));
+  result.covered_block_count = unsettled.covered_block_count;
+  uint32_t visited_block_count = 0;
+  for (const BlockRun& run : unsettled.runs) {
+    if (!run.has_flag(kRunUnsettled) || run.has_flag(kRunLost)) continue;
+    for (uint32_t block = run.first_block; block < run.get_end_block(); ++block) {
+      if (result.data.size() == size_t{kMaxDataBlockCount} * kBlockSize ||
+          ++visited_block_count > kMaxRunCount) {
+        result.covered_block_count = block - range.first_block;
+        co_return Status();
+      }
+      const auto versions = co_await store.read_versions({range.segment, block, 1});
+      if (!versions.is_ok()) co_return versions.get_status();
+      if (rank >= versions->size()) continue;
+      // The last rank has the settled version, however many have followed it.
+      const RunBuffer& version = rank + 1 == kVersionRankCount ? versions->back() : (*versions)[rank];
+      append_run(result, version.runs.front(), version.data);
+    }
+  }
+  co_return Status();
+}
+
+Task<Status> read_lost_page_content(BlockStore& store, BlockRange range, RunBuffer& result) {
+  result.covered_block_count = range.block_count;
+  for (const KeptPage& page : store.list_lost_pages(range.segment.group_id)) {
+    if (!is_overlapping(page.range, range)) continue;
+    const uint32_t first_block = std::max(page.range.first_block, range.first_block);
+    const uint32_t end_block = std::min(page.range.get_end_block(), range.get_end_block());
+    RunList blocks{{.first_block = first_block, .block_count = end_block - first_block}};
+    RunBuffer content;
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await store.read_lost_page(page, std::move(blocks), content));
+    if (content.runs.empty()) continue;
+    for (const BlockRun& run : content.runs) append_run(result, run, {});
+    result.data = std::move(content.data);
+    result.covered_block_count = result.runs.back().get_end_block() - range.first_block;
+    break;
+  }
+  co_return Status();
+}
+
+}  // namespace
+
+VersionLayer get_version_layer(LayerId layer_id) {
+  const uint64_t number = to_integer(layer_id) >> kVolumeIdBitCount;
+  return {static_cast<VersionKind>(number / kVersionRankCount),
+          static_cast<uint8_t>(number % kVersionRankCount)};
+}
+
+BlockRange to_version_layer(BlockRange range, VersionLayer layer) {
+  TWINBLOCK_CHECK(layer.rank < kVersionRankCount);
+  const uint64_t number = uint64_t{to_integer(layer.kind)} * kVersionRankCount + layer.rank;
+  range.segment.layer_id = LayerId{number << kVolumeIdBitCount | to_integer(range.segment.get_volume_id())};
+  return range;
+}
+
+BlockRange to_first_layer(BlockRange range) {
+  range.segment.layer_id = get_first_layer_id(range.segment.get_volume_id());
+  return range;
+}
+
+Task<Result<RunBuffer>> read_version_layer(BlockStore& store, BlockRange range, ReadMode mode) {
+  const VersionLayer layer = get_version_layer(range.segment.layer_id);
+  RunBuffer result;
+  Task<Status> read =
+      layer.kind == VersionKind::kCurrent ? read_current_content(store, to_first_layer(range), mode, result)
+      : layer.kind == VersionKind::kReplaced
+          ? read_replaced_versions(store, to_first_layer(range), layer.rank, result)
+      : layer.kind == VersionKind::kLostPage ? read_lost_page_content(store, to_first_layer(range), result)
+                                             : store.read(range, mode, result);
+  TWINBLOCK_CO_RETURN_IF_ERROR(co_await read);
+  if (mode != ReadMode::kData) result.data = {};
+  co_return result;
+}
+
+Task<Status> write_version_layer(BlockStore& store, DriveBudget& budget, std::function<Status()> check_access,
+                                 BlockRange range, RunBuffer content) {
+  TWINBLOCK_CHECK(get_version_layer(range.segment.layer_id).is_stored());
+  const Semaphore::Permit permit = co_await budget.version_layer_lock.acquire();
+  RunCursor cursor(to_span(content.runs));
+  for (BlockRange rest = range; rest.block_count > 0;) {
+    RunBuffer slots;
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await store.read(rest, ReadMode::kMetadata, slots));
+    for (const BlockRun& slot : slots.runs) {
+      for (uint32_t block = slot.first_block; is_intact(slot) && block < slot.get_end_block();) {
+        const BlockRun run = cursor.get_run(block, slot.get_end_block());
+        if (run.version != Version{} && run.version != slot.version)
+          co_return Status(ErrorCode::kRetry, "another version has taken the slot of a preserved version");
+        block = run.get_end_block();
+      }
+    }
+    remove_prefix(rest, slots.covered_block_count);
+  }
+  for (BlockRun& run : content.runs) run.flags &= ~kRunUnsettled;
+  TWINBLOCK_CO_RETURN_IF_ERROR(check_access());
+  // The lost marks that follow free as much space as this replica's own versions take.
+  co_return (co_await store.write(range.segment, to_span(content.runs), content.data, WriteClass::kRepair))
+      .get_status();
+}
+
+Task<Status> delete_version_layers(BlockStore& store, GroupId group_id, VolumeId volume_id) {
+  std::set<LayerId> layer_ids;
+  for (const SegmentId& segment : store.list_segments(group_id)) {
+    if (is_version_layer(segment.layer_id) && segment.get_volume_id() == volume_id)
+      layer_ids.insert(segment.layer_id);
+  }
+  for (const LayerId layer_id : std::views::reverse(layer_ids))
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await store.delete_segments(group_id, layer_id));
+  co_return Status();
+}
+
+}  // namespace twinblock

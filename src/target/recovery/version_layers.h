@@ -1,0 +1,57 @@
+// The versions that a replica has of a block beside its current state (R12). Each kind and rank of them is
+// addressed as a layer of the volume, so that agents read them with ordinary requests.
+//
+// The stored kinds are layers in the block store. They are private to one replica: no digest, copy or repair
+// compares them, and their runs are settled. A lost mark there is a free slot. At each block, the used ranks
+// of a kind have no gap.
+#pragma once
+
+#include <set>
+
+#include "target/recovery/replica_context.h"
+
+namespace twinblock {
+
+enum class VersionKind : uint8_t {
+  kCurrent = 1,    // The block's content, also if it is hidden or lies under a torn version.
+  kReplaced = 2,   // The versions of an unsettled block from its last settled one on, highest first.
+  kLostPage = 3,   // The content of a lost map page that is readable again (R10).
+  kPreserved = 4,  // Stored. An operator may accept it.
+  kDropped = 5,    // Stored. A fence has dropped it.
+};
+
+constexpr uint8_t kVersionRankCount = 32;
+// Stands for "never written", which a list of runs cannot tell from a gap. It is below every write.
+constexpr Version kUnwrittenVersion{0, 1};
+
+struct VersionLayer {
+  VersionKind kind{};
+  uint8_t rank = 0;
+
+  bool is_stored() const { return kind == VersionKind::kPreserved || kind == VersionKind::kDropped; }
+  auto operator<=>(const VersionLayer&) const = default;
+};
+
+constexpr bool is_version_layer(LayerId layer_id) { return to_integer(layer_id) >> kVolumeIdBitCount != 0; }
+VersionLayer get_version_layer(LayerId layer_id);
+// These two return the same blocks in another layer.
+BlockRange to_version_layer(BlockRange range, VersionLayer layer);
+BlockRange to_first_layer(BlockRange range);
+
+inline bool is_intact(const BlockRun& run) {
+  return (run.flags & (kRunSuspect | kRunDamaged | kRunLost)) == 0;
+}
+inline bool is_lost(const BlockRun& run) { return run.has_flag(kRunLost); }
+
+// Reads a prefix of `range`, which is in a version layer.
+Task<Result<RunBuffer>> read_version_layer(BlockStore& store, BlockRange range, ReadMode mode);
+
+// Stores intact runs in a stored layer. Fails with kRetry if a slot holds another version. `check_access`
+// runs directly before the write.
+Task<Status> write_version_layer(BlockStore& store, DriveBudget& budget, std::function<Status()> check_access,
+                                 BlockRange range, RunBuffer content);
+
+// Deletes the stored layers of one volume.
+Task<Status> delete_version_layers(BlockStore& store, GroupId group_id, VolumeId volume_id);
+
+}  // namespace twinblock

@@ -1,0 +1,64 @@
+// The versions that some replicas have of a window of blocks, in all their version layers (R12).
+#pragma once
+
+#include "target/recovery/version_layers.h"
+
+namespace twinblock {
+
+using RunWriter = std::function<Task<Status>(BlockRange, RunBuffer)>;
+
+// Access to the version layers of one replica.
+struct VersionHolder {
+  std::function<Task<Result<RunBuffer>>(BlockRange, ReadMode)> read_layer;
+  RunWriter write_layer;
+  bool was_complete = false;  // Otherwise a block that it has never written says nothing.
+  // Whether a fence is known to have dropped a run that it has outside its stored layers. May be empty.
+  std::function<bool(const SegmentId&, const BlockRun&)> is_dropped{};
+};
+
+VersionHolder make_local_holder(BlockStore& store, DriveBudget& budget, std::function<Status()> check_access);
+// By replica index.
+std::vector<VersionHolder> make_version_holders(ReplicaContext& context, VolumeId volume_id);
+
+class VersionTable {
+ public:
+  // One layer of one holder.
+  struct Column {
+    int holder_index = 0;
+    VersionLayer layer;
+    RunList runs;
+  };
+  // Consecutive blocks that have one state in each column.
+  struct Row {
+    BlockRun selected_run;
+    RunList runs;  // By column.
+  };
+  struct Candidate {
+    BlockRun run;
+    size_t column_index = 0;
+    bool is_dropped = false;
+  };
+
+  // `holders` must outlive the table.
+  explicit VersionTable(std::span<const VersionHolder> holders) : holders_(holders) {}
+
+  // Loads the rows of a prefix of `selected_runs`, and removes that prefix. Call it once.
+  Task<Status> load_rows(SegmentId segment, RunList& selected_runs);
+  const std::vector<Column>& get_columns() const { return columns_; }
+  const std::vector<Row>& get_rows() const { return rows_; }
+  // The distinct intact versions, highest first.
+  std::vector<Candidate> list_candidates(const Row& row) const;
+  // Passes `runs` of a column to `write_runs` with their data, in batches with a range of the first layer.
+  // Fails with kRetry if one has changed or is damaged.
+  Task<Status> transfer_runs(size_t column_index, RunSpan runs, RunWriter write_runs) const;
+
+ private:
+  Task<Status> load_columns(int holder_index, VersionKind kind, BlockRange& window);
+
+  std::span<const VersionHolder> holders_;
+  SegmentId segment_;
+  std::vector<Column> columns_;
+  std::vector<Row> rows_;
+};
+
+}  // namespace twinblock

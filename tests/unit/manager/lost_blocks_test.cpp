@@ -1,0 +1,68 @@
+// R11 and R12: the kept versions, and an operator's acceptance of unproven blocks.
+#include "unit/manager/manager_fixture.h"
+
+namespace twinblock::manager {
+namespace {
+
+class LostBlocksTest : public MirrorFixture {
+ protected:
+  void SetUp() override { start(); }
+  Future<Result<pb::AdminReply>> start_acceptance() {
+    auto reply = start_task(call_admin("salvage_volume { name: 'v' accept_unproven_blocks: true }"));
+    simulation.run_for(1s);
+    return reply;
+  }
+  void report_accepted_block(uint32_t epoch) {
+    get_replica_target(0).send_heartbeat(parse_message<pb::ShardHeartbeat>(
+        fmt::format("acceptance_results {{ group_id: {} epoch: {} accepted_ranges {{ size_bytes: 4096 }} }}",
+                    get_group().group_id(), epoch)));
+    simulation.run_for(1s);
+  }
+};
+
+TEST_F(LostBlocksTest, AcceptanceContinuesThroughAFailoverAndALeaderChange) {
+  const auto reply = start_acceptance();
+  const uint32_t first_epoch = get_group().epoch();
+  first->crash();
+  simulation.run_for(1s);
+  crash_manager(0);
+  start_manager_process(0);
+  simulation.run_for(10s);
+  report_accepted_block(first_epoch);
+  ASSERT_FALSE(reply->has_value());
+  EXPECT_EQ(get_group().block_acceptance().first_epoch(), first_epoch);
+
+  report_accepted_block(get_group().epoch());
+  ASSERT_TRUE(wait_for_success(reply));
+  EXPECT_EQ((**reply)->accepted_ranges_size(), 1);
+  EXPECT_FALSE(get_group().has_block_acceptance());
+}
+
+TEST_F(LostBlocksTest, FailedAcceptanceDoesNotApplyToALaterLoss) {
+  const auto reply = start_acceptance();
+  first->crash();
+  second->crash();
+  ASSERT_FALSE(wait_for_success(reply));
+  EXPECT_EQ((*reply)->get_code(), ErrorCode::kBusy);
+  first->start();
+  second->start();
+  ASSERT_TRUE(complete_copies());
+  EXPECT_FALSE(get_group().has_block_acceptance());
+}
+
+TEST_F(LostBlocksTest, KeptVersionsReachTargetsButNoNode) {
+  StubNode& node = add_node("node-1");
+  first->received_versions = parse_message<pb::VersionSet>("series { key: 1 lengths: [2, 3] }");
+  second->crash();
+  simulation.run_for(5s);
+  const pb::GroupRecord& record = first->drives[0].replicas.begin()->second.active_record();
+  EXPECT_EQ(record.kept_versions().series_size(), 1);
+  const auto reply = simulation.run_task(
+      node.call(parse_message<pb::ControlMessage>("attach_request { volume_name: 'v' }")));
+  ASSERT_TRUE(reply.is_ok());
+  ASSERT_EQ(reply->attach_reply().groups_size(), 1);
+  EXPECT_FALSE(reply->attach_reply().groups(0).has_kept_versions());
+}
+
+}  // namespace
+}  // namespace twinblock::manager
