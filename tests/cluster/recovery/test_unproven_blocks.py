@@ -10,6 +10,7 @@ import pytest
 from drive_support import find_offset, flip_bit, get_map_page_offset, read_block
 from frontend_support import connect_nbd
 from half_write_support import NODE_HOST, write_to_one_mirror
+from harness.known_issue import expect_defect, known_issue
 from harness.machine import wait_until
 from maintenance_support import (
     VOLUME_BYTES,
@@ -215,6 +216,19 @@ def test_page_that_is_readable_again_after_a_salvage_is_accepted(start_cluster):
     assert read_first_block(cluster) is None
     assert accept_blocks(cluster) == list_ranges(lost_ranges)
     assert read_first_block(cluster) == make_block("data", 0)
+
+
+@known_issue("a salvage frees the data of a block that fails its checksum at that time")
+def test_block_whose_fault_ends_after_a_salvage_is_accepted(start_cluster):
+    cluster, stale_id, current_ids = leave_only_a_stale_replica(start_cluster)
+    path = cluster.get_drive_path(stale_id)
+    flip_bit(path, offset_bytes := find_offset(path, make_block("data", MIB // BLOCK_SIZE)))
+    cluster.run("volume", "salvage", "data", assume_lost=",".join(current_ids))
+    flip_bit(path, offset_bytes)
+    reply = cluster.run_json("volume", "salvage", "data", "--accept-unproven-blocks")
+    assert list_ranges(reply["lost_ranges"]) in ([], [(MIB, BLOCK_SIZE)])
+    with expect_defect():
+        assert reply["lost_ranges"] == []
 
 
 def test_content_before_a_corrupt_failed_write_is_accepted(start_cluster):

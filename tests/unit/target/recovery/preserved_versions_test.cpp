@@ -128,6 +128,16 @@ TEST_F(PreservedVersionsTest, OverwriteFreesThemAndSurvivesTheAcceptance) {
   EXPECT_EQ(read_versions(1, 1), "");
 }
 
+TEST_F(PreservedVersionsTest, VolumeDeletionFreesThem) {
+  fill_blocks({0, 1}, 64, 'a');
+  salvage_group({0});
+  pb::TargetUpdate update;
+  update.add_deleted_volume_ids(to_integer(kVolumeId));
+  send_update(0, update);
+  simulation.run_for(30s);
+  EXPECT_EQ(get_used_bytes(0), 0);
+}
+
 TEST_F(PreservedVersionsTest, AcceptedBlockSupersedesNoWrite) {
   write({0, 1}, make_write(0, take_version(), 'a', 2));
   salvage_group({0});
