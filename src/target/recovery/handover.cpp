@@ -3,6 +3,7 @@
 #include "base/simulation_hooks.h"
 #include "io/task_scope.h"
 #include "protocol/versioned_range.h"
+#include "store/run_scanner.h"
 #include "target/recovery/run_cursor.h"
 
 namespace twinblock {
@@ -11,19 +12,17 @@ namespace {
 constexpr int kWorkerCount = 8;
 
 Task<bool> has_version(ReplicaContext& context, BlockRange range, Version version) {
-  while (range.block_count > 0) {
-    RunBuffer metadata;
-    if (!(co_await context.store.read(range, ReadMode::kMetadata, metadata)).is_ok()) co_return false;
-    RunCursor cursor(to_span(metadata.runs));
-    const uint32_t end_block = range.first_block + metadata.covered_block_count;
-    for (uint32_t block = range.first_block; block < end_block;) {
+  RunScanner scanner(context.store, range, ReadMode::kMetadata);
+  while (co_await scanner.read_next()) {
+    RunCursor cursor(scanner.get_runs());
+    const uint32_t end_block = scanner.get_window().get_end_block();
+    for (uint32_t block = scanner.get_window().first_block; block < end_block;) {
       const BlockRun run = cursor.get_run(block, end_block);
       if (run.has_flag(kRunSuspect) || run.has_flag(kRunDamaged) || run.version < version) co_return false;
       block = run.get_end_block();
     }
-    remove_prefix(range, metadata.covered_block_count);
   }
-  co_return true;
+  co_return scanner.get_status().is_ok();
 }
 
 Task<> run_worker(ReplicaContext& context, const pb::Handover& handover, int first_index, bool& is_complete) {

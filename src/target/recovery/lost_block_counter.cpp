@@ -1,6 +1,7 @@
 #include "target/recovery/lost_block_counter.h"
 
 #include "protocol/lost_range_list.h"
+#include "store/run_scanner.h"
 #include "target/recovery/version_layers.h"
 
 namespace twinblock {
@@ -40,21 +41,20 @@ Task<> LostBlockCounter::count_segments(std::map<SegmentId, uint64_t> hints) {
 Task<> LostBlockCounter::count_segment(SegmentId segment, SegmentCount count) {
   LostRangeList ranges(kMaxSegmentBlockCount / kMaxLostRangeCount);
   bool has_lost_run = false;
-  for (BlockRange range{segment, 0, kMaxSegmentBlockCount}; range.block_count > 0;) {
-    RunBuffer metadata;
-    if (!(co_await store_.read(range, ReadMode::kMetadata, metadata)).is_ok()) co_return;
+  RunScanner scanner(store_, {segment, 0, kMaxSegmentBlockCount}, ReadMode::kMetadata);
+  while (co_await scanner.read_next()) {
     const VolumeLayout* layout = agent_.volumes.find_layout(segment.get_volume_id());
     if (layout == nullptr) co_return;
     const bool is_in_layout = layout->find_segment(segment).has_value();
-    for (const BlockRun& run : metadata.runs) {
+    for (const BlockRun& run : scanner.get_runs()) {
       if (!run.has_flag(kRunLost)) continue;
       has_lost_run = true;
       if (is_in_layout)
         ranges.add_blocks(get_run_range(segment, run), *layout, count.volume_size_bytes / kBlockSize);
     }
-    remove_prefix(range, metadata.covered_block_count);
     co_await yield_at_low_priority(agent_.environment, RecoveryThrottle::kMaxDeferral);
   }
+  if (!scanner.get_status().is_ok()) co_return;
   for (const pb::LostRange& range : ranges.take_ranges()) {
     if (count.block_count == 0) count.first_range = range;
     count.block_count += range.size_bytes() / kBlockSize;

@@ -5,6 +5,7 @@
 
 #include "base/simulation_hooks.h"
 #include "protocol/group_record.h"
+#include "store/run_scanner.h"
 #include "target/recovery/run_cursor.h"
 
 namespace twinblock {
@@ -180,14 +181,12 @@ Task<Status> exchange_preserved_versions(ReplicaContext& context) {
   if (!context.preserves_versions()) co_return Status();
   for (const auto& [segment, change_count] : context.store.list_loss_hints()) {
     if (segment.group_id != context.get_group_id() || is_version_layer(segment.layer_id)) continue;
-    for (BlockRange range{segment, 0, kMaxSegmentBlockCount};
-         range.block_count > 0 && !context.is_deleted(segment);) {
-      RunBuffer metadata;
-      TWINBLOCK_CO_RETURN_IF_ERROR(co_await context.store.read(range, ReadMode::kMetadata, metadata));
-      TWINBLOCK_CO_RETURN_IF_ERROR(co_await exchange_window(context, segment, to_span(metadata.runs)));
-      remove_prefix(range, metadata.covered_block_count);
-      co_await context.pace_copy(std::ssize(metadata.runs) * RecoveryThrottle::kRunCostBytes);
+    RunScanner scanner(context.store, {segment, 0, kMaxSegmentBlockCount}, ReadMode::kMetadata);
+    while (co_await scanner.read_next() && !context.is_deleted(segment)) {
+      TWINBLOCK_CO_RETURN_IF_ERROR(co_await exchange_window(context, segment, scanner.get_runs()));
+      co_await context.pace_copy(std::ssize(scanner.get_runs()) * RecoveryThrottle::kRunCostBytes);
     }
+    TWINBLOCK_CO_RETURN_IF_ERROR(scanner.get_status());
   }
   co_return Status();
 }

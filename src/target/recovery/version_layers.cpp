@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "client/io/io_context.h"
+#include "store/run_scanner.h"
 #include "target/recovery/run_cursor.h"
 
 namespace twinblock {
@@ -106,10 +107,9 @@ Task<Status> write_version_layer(BlockStore& store, DriveBudget& budget, std::fu
   TWINBLOCK_CHECK(get_version_layer(range.segment.layer_id).is_stored());
   const Semaphore::Permit permit = co_await budget.version_layer_lock.acquire();
   RunCursor cursor(to_span(content.runs));
-  for (BlockRange rest = range; rest.block_count > 0;) {
-    RunBuffer slots;
-    TWINBLOCK_CO_RETURN_IF_ERROR(co_await store.read(rest, ReadMode::kMetadata, slots));
-    for (const BlockRun& slot : slots.runs) {
+  RunScanner scanner(store, range, ReadMode::kMetadata);
+  while (co_await scanner.read_next()) {
+    for (const BlockRun& slot : scanner.get_runs()) {
       for (uint32_t block = slot.first_block; is_intact(slot) && block < slot.get_end_block();) {
         const BlockRun run = cursor.get_run(block, slot.get_end_block());
         if (run.version != Version{} && run.version != slot.version)
@@ -117,8 +117,8 @@ Task<Status> write_version_layer(BlockStore& store, DriveBudget& budget, std::fu
         block = run.get_end_block();
       }
     }
-    remove_prefix(rest, slots.covered_block_count);
   }
+  TWINBLOCK_CO_RETURN_IF_ERROR(scanner.get_status());
   for (BlockRun& run : content.runs) run.flags &= ~kRunUnsettled;
   TWINBLOCK_CO_RETURN_IF_ERROR(check_access());
   // The lost marks that follow free as much space as this replica's own versions take.
