@@ -80,6 +80,7 @@ def test_upgrade_keeps_a_shared_ublk_device_whose_volume_was_once_reserved(clust
 
 def create_partitioned_volume(cluster, name, sector_count):
     server = cluster.serve(cluster.create_volume(name))
+    cluster.run("volume", "update", name, sector_size=512)  # As for an imported image.
     partition_entry = struct.pack("<4xB3xII", 0x83, 2048, sector_count)
     connect_nbd(server.get_uri()).pwrite(bytes(446) + partition_entry + bytes(48) + b"\x55\xaa", 0)
     assert server.terminate() == 0
