@@ -145,8 +145,12 @@ Task<Status> LeasedDrive::verify_identity() {
 }
 
 Task<> LeasedDrive::renew_lease(TimePoint required_time) {
-  const auto permit = co_await renewal_lock_.acquire();
-  if (required_time < lease_end_time_ || !failure_.is_ok()) co_return;
+  const auto is_needed = [&] { return required_time >= lease_end_time_ && failure_.is_ok(); };
+  // If the running renewal suffices, the caller must not wait for those that are queued before it.
+  Semaphore::Permit permit;
+  while (!permit && is_needed())
+    permit = co_await renewal_lock_.acquire(1, environment_.get_time() + kLockPollInterval);
+  if (!is_needed()) co_return;
   const TimePoint start_time = environment_.get_time();
   if (Status status = co_await verify_ownership(); !status.is_ok()) failure_ = std::move(status);
   if (last_required_time_ >= lease_end_time_) ++awaited_renewal_count_;
