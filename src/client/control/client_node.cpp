@@ -24,16 +24,6 @@ constexpr Duration kManagerSilenceLimit = 1500ms;
 constexpr uint64_t kTicksPerKeepalive = 6;
 constexpr Duration kReportInterval = 900ms;  // The manager keeps a report for 1.5 s.
 
-pb::HeldAttachment describe_attachment(const VolumeAttachment& attachment) {
-  pb::HeldAttachment held;
-  held.set_attachment_id(to_integer(attachment.get_id()));
-  held.set_volume_id(to_integer(attachment.get_volume_id()));
-  held.set_state_version(attachment.get_volume_state().state_version());
-  held.set_access_generation(attachment.get_access_generation());
-  held.set_is_idle(attachment.is_idle());
-  return held;
-}
-
 class Node final : public ClientNode, private NodeServices, private ManagerConnection::Handler {
  public:
   Node(Environment& environment, ClusterNetworks networks, ClientNodeOptions options)
@@ -84,8 +74,8 @@ class Node final : public ClientNode, private NodeServices, private ManagerConne
   void start_release(AttachmentId attachment_id, VolumeId volume_id) override {
     tasks_.spawn(release_attachment(attachment_id, volume_id));
   }
-  void confirm_access(const VolumeAttachment& attachment) override;
-  void remove_attachment(const VolumeAttachment& attachment) override;
+  void confirm_access(const pb::HeldAttachment& attachment) override;
+  void remove_attachment(AttachmentId attachment_id) override;
 
   void on_leader_connected() override;
   void on_leader_message(pb::ControlMessage& message) override;
@@ -171,11 +161,12 @@ Task<Result<std::unique_ptr<Attachment>>> Node::attach(AttachOptions options) {
   if (status.is_ok()) {
     bool has_contacted_replicas = false;
     if (options.returns_before_fence) {
-      (*attachment)->start_resumption(options.resumed_attachment_id);
+      (*attachment)->get_control().start_resumption(options.resumed_attachment_id);
     } else {
       // The other half of the time is for the manager.
-      has_contacted_replicas =
-          co_await (*attachment)->contact_all_groups(deadline - (deadline - environment_.get_time()) / 2);
+      has_contacted_replicas = co_await (*attachment)
+                                   ->get_control()
+                                   .contact_all_groups(deadline - (deadline - environment_.get_time()) / 2);
     }
     status = co_await call.confirm_receipt((*attachment)->get_id(), has_contacted_replicas, deadline);
   }
@@ -233,13 +224,13 @@ Task<Status> Node::detach(AttachmentId attachment_id, VolumeId volume_id, Durati
   co_return reply.get_status();
 }
 
-void Node::confirm_access(const VolumeAttachment& attachment) {
+void Node::confirm_access(const pb::HeldAttachment& attachment) {
   pb::ControlMessage message;
-  *message.mutable_activity_report()->add_access_changes() = describe_attachment(attachment);
+  *message.mutable_activity_report()->add_access_changes() = attachment;
   send_to_manager(message);
 }
 
-void Node::remove_attachment(const VolumeAttachment& attachment) { attachments_.erase(attachment.get_id()); }
+void Node::remove_attachment(AttachmentId attachment_id) { attachments_.erase(attachment_id); }
 
 void Node::on_leader_connected() {
   if (++session_count_ > 1) connections_.allow_mass_redial();
@@ -256,7 +247,8 @@ void Node::register_node() {
   message.mutable_peer_report()->set_version(get_version());
   *registration.mutable_revocation_cursor() = manager_.get_revocation_cursor();
   for (const auto& [id, attachment] : attachments_) {
-    if (!attachment->is_fenced()) *registration.add_attachments() = describe_attachment(*attachment);
+    if (!attachment->is_fenced())
+      *registration.add_attachments() = attachment->get_control().describe_attachment();
   }
   for (const MirrorGroup* group : groups_.list_groups()) {
     pb::GroupEpoch& known = *registration.add_groups();
@@ -279,7 +271,7 @@ void Node::on_leader_message(pb::ControlMessage& message) {
 }
 
 void Node::fill_report(pb::PeerReport& report) {
-  for (const auto& [id, attachment] : attachments_) attachment->add_load_to_report(report);
+  for (const auto& [id, attachment] : attachments_) attachment->get_control().add_load_to_report(report);
   const TimePoint now = environment_.get_time();
   const Duration interval = now - std::exchange(load_report_time_, now);
   if (!report.volume_loads().empty()) report.set_interval_ms(interval / 1ms);
@@ -288,18 +280,19 @@ void Node::fill_report(pb::PeerReport& report) {
 void Node::apply_delta(const pb::TopologyDelta& delta) {
   for (const uint64_t id : delta.fenced_attachment_ids()) {
     const auto entry = attachments_.find(AttachmentId{id});
-    if (entry != attachments_.end()) entry->second->fence("was fenced by the manager");
+    if (entry != attachments_.end()) entry->second->get_control().fence("was fenced by the manager");
   }
   // Before the groups, because a resize can add some.
   for (const pb::VolumeState& state : delta.volumes()) {
     for (const auto& [id, attachment] : attachments_) {
-      if (attachment->get_volume_id() == VolumeId{state.volume().volume_id()})
-        attachment->update_state(state);
+      if (attachment->get_control().get_volume_id() == VolumeId{state.volume().volume_id()})
+        attachment->get_control().update_state(state);
     }
   }
   for (const pb::LimitShare& share : delta.limit_shares()) {
     const auto entry = attachments_.find(AttachmentId{share.attachment_id()});
-    if (entry != attachments_.end()) entry->second->set_limit_share_count(share.share_count());
+    if (entry != attachments_.end())
+      entry->second->get_control().get_limits().set_share_count(share.share_count());
   }
   for (const pb::GroupRecord& group : delta.groups()) groups_.update_group(group);
   for (const pb::Replica& shard : delta.probed_shards()) probes_.request_probe(shard);
@@ -315,7 +308,8 @@ void Node::run_tick() {
   if (environment_.get_time() - manager_.get_last_contact_time() < kManagerSilenceLimit) return;
   uint64_t phase = tick_count_;  // Spreads the attachments over the ticks.
   for (const auto& [id, attachment] : attachments_) {
-    if (++phase % kTicksPerKeepalive == 0 && !attachment->is_fenced()) attachment->send_keepalive();
+    if (++phase % kTicksPerKeepalive == 0 && !attachment->is_fenced())
+      attachment->get_control().send_keepalive();
   }
 }
 
@@ -346,10 +340,10 @@ void Node::report_activity() {
   const TimePoint now = environment_.get_time();
   for (const auto& [id, attachment] : attachments_) {
     attachment->run_tick(now);
-    if (!attachment->update_activity(now)) continue;
+    if (!attachment->get_control().get_limits().update_activity(now)) continue;
     pb::AttachmentActivity& activity = *message.mutable_activity_report()->add_attachments();
     activity.set_attachment_id(to_integer(id));
-    activity.set_is_idle(attachment->is_idle());
+    activity.set_is_idle(attachment->get_control().get_limits().is_idle());
   }
   if (message.has_activity_report()) send_to_manager(message);
 }
@@ -366,8 +360,8 @@ void Node::handle_pause(Duration gap) {
   for (const auto& [id, attachment] : attachments_) {
     if (attachment->get_mode() != pb::ATTACHMENT_MODE_SHARED || attachment->is_fenced()) continue;
     mark_coverage("client_self_fence");
-    attachment->fence(fmt::format("fenced itself after a pause of {} ms", gap_ms));
-    start_release(id, attachment->get_volume_id());
+    attachment->get_control().fence(fmt::format("fenced itself after a pause of {} ms", gap_ms));
+    start_release(id, attachment->get_control().get_volume_id());
   }
 }
 

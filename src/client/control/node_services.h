@@ -6,8 +6,6 @@
 
 namespace twinblock {
 
-class VolumeAttachment;
-
 constexpr Duration kMaxManagerCallTimeout = 30s;
 
 // What a ClientNode provides to its attachments.
@@ -26,8 +24,8 @@ class NodeServices {
   // Repeats detach() in the background until a manager answers.
   virtual void start_release(AttachmentId attachment_id, VolumeId volume_id) = 0;
   // F7. See pb::ActivityReport.
-  virtual void confirm_access(const VolumeAttachment& attachment) = 0;
-  virtual void remove_attachment(const VolumeAttachment& attachment) = 0;
+  virtual void confirm_access(const pb::HeldAttachment& attachment) = 0;
+  virtual void remove_attachment(AttachmentId attachment_id) = 0;
 };
 
 }  // namespace twinblock

@@ -1,0 +1,142 @@
+// The state of one attachment that its IO depends on: the volume's layout and limits, the write access, the
+// fence and the resume, and the channels to the groups. It makes all of the attachment's calls to the
+// manager.
+#pragma once
+
+#include <boost/container/flat_map.hpp>
+#include <boost/container/flat_set.hpp>
+
+#include "client/control/client_node.h"
+#include "client/control/load_meter.h"
+#include "client/control/node_services.h"
+#include "client/io/volume_limits.h"
+#include "client/mirror/group_channel.h"
+#include "protocol/control_channel.h"
+#include "protocol/volume_layout.h"
+
+namespace twinblock {
+
+class AttachmentControl {
+ public:
+  // Counts as started IO, which keeps the channels alive and delays a detach.
+  class ChannelUse {
+   public:
+    explicit ChannelUse(AttachmentControl& control) : control_(control) { ++control.started_io_count_; }
+    ChannelUse(const ChannelUse&) = delete;
+    ChannelUse& operator=(const ChannelUse&) = delete;
+    ~ChannelUse() {
+      if (--control_.started_io_count_ > 0) return;
+      control_.idle_notification_.notify_all();
+      if (control_.is_fenced()) control_.environment_.schedule(control_.group_release_);
+    }
+
+   private:
+    AttachmentControl& control_;
+  };
+
+  // `on_io_stopped` runs at the fence or the abort. Call set_initial_state() before any other method.
+  AttachmentControl(NodeServices& node, const AttachOptions& options, AttachmentId attachment_id,
+                    std::function<void()> on_io_stopped);
+  ~AttachmentControl();
+  void set_initial_state(const pb::VolumeState& state);
+
+  // See Attachment for these.
+  AttachmentId get_id() const { return io_state_.requester.attachment_id; }
+  pb::AttachmentMode get_mode() const { return mode_; }
+  const pb::VolumeState& get_volume_state() const { return state_; }
+  bool is_fenced() const { return !io_state_.requester.fence_status.is_ok(); }
+  bool is_awaiting_fence() const { return is_awaiting_fence_ && !is_fenced(); }
+  bool has_resumed_group() const { return !is_awaiting_fence() || !resumed_group_ids_.empty(); }
+  void set_change_callback(std::function<void()> callback) { change_callback_ = std::move(callback); }
+  void abort_io();
+  size_t get_rate_limited_count() const { return limits_.get_waiting_count(); }
+  TimePoint get_running_time(Environment& environment) const {
+    const TimePoint now = environment.get_time();
+    return now - io_state_.clock.get_total_pause() - io_state_.clock.get_unobserved_pause(now);
+  }
+  Task<> wait_for_group(GroupId group_id);
+  Task<Status> flush();
+  Task<Status> check_attachment();
+  Task<Result<pb::Reservation>> change_reservation(pb::ReservationRequest request);
+  void begin_detach() { is_detaching_ = true; }
+  Task<Status> detach();
+
+  // For the node.
+  VolumeId get_volume_id() const { return VolumeId{state_.volume().volume_id()}; }
+  const WriteAccess& get_access() const { return access_; }
+  pb::HeldAttachment describe_attachment() const;
+  void run_tick(TimePoint now) { load_meter_.run_tick(now, started_io_count_ > 0); }
+  void add_load_to_report(pb::PeerReport& report) {
+    load_meter_.add_to_report(get_id(), get_volume_id(), report);
+  }
+  // Ignores a state that is not newer.
+  void update_state(const pb::VolumeState& state);
+  // Fails all started and future IO (C2).
+  void fence(std::string_view reason);
+  // Opens the connections and takes the exclusive tokens, so that the first IO is not slower than others.
+  // Yields whether all replicas have answered.
+  Task<bool> contact_all_groups(TimePoint deadline);
+  // Holds a writable attachment's IO to each group until `resumed_id` is fenced there.
+  void start_resumption(AttachmentId resumed_id);
+  // F2: probes the replicas of one group, a different one on each call.
+  void send_keepalive();
+
+  // For the queues.
+  AttachmentIoState& get_io_state() { return io_state_; }
+  VolumeLimits& get_limits() { return limits_; }
+  LoadMeter& get_load_meter() { return load_meter_; }
+  uint64_t get_size_bytes() const { return size_bytes_; }
+  const VolumeLayout& get_layout() const { return *layout_; }
+  // Valid while the caller has a ChannelUse from before the fence.
+  GroupChannel& get_channel(GroupId group_id) const { return *channels_.find(group_id)->second; }
+  Status check_usable() const;
+  // Delays `operation`, which has not started, until its group has fenced the resumed attachment.
+  Task<Status> run_after_resume(const IoContext& io, GroupId group_id, Task<Status> operation) {
+    if (!is_awaiting_fence_) return operation;
+    return run_after_group_fence(io, group_id, std::move(operation));
+  }
+  // C4: yields the result of a write that was sent and then fenced.
+  Task<Status> wait_for_complete_fence(const IoContext& io);
+
+ private:
+  enum class FenceProgress : uint8_t { kUnknown, kAwaited, kComplete, kAborted, kTimedOut };
+
+  void set_access(const WriteAccess& access);
+  void notify_change();
+  void stop_io(std::string_view reason);
+  Task<> run_resumption(AttachmentId resumed_id);
+  Task<Status> run_after_group_fence(const IoContext& io, GroupId group_id, Task<Status> operation);
+  Task<> track_fence();
+  Task<> contact_group(GroupChannel& channel, TimePoint deadline, bool* has_failed = nullptr);
+  void release_groups();
+
+  NodeServices& node_;
+  Environment& environment_;
+  pb::AttachmentMode mode_;
+  Duration attach_timeout_;  // Also of a detach or a reservation command.
+  uint64_t size_bytes_ = 0;
+  bool is_detaching_ = false;
+  bool is_awaiting_fence_ = false;
+  FenceProgress fence_progress_ = FenceProgress::kUnknown;
+  size_t started_io_count_ = 0;
+  size_t keepalive_count_ = 0;
+  VolumeLimits limits_{environment_};
+  WaitQueue fence_notification_{environment_};
+  WaitQueue idle_notification_{environment_};
+  std::optional<VolumeLayout> layout_;
+  boost::container::small_flat_map<GroupId, std::unique_ptr<GroupChannel>, kTypicalGroupCount> channels_;
+  pb::VolumeState state_;
+  WriteAccess access_;                         // From state_, or a later one from a target.
+  std::optional<WriteAccess> manager_access_;  // From state_.
+  bool has_unconfirmed_access_ = false;
+  boost::container::flat_set<GroupId> resumed_group_ids_;  // They admit IO while is_awaiting_fence_.
+  Semaphore reservation_permits_{environment_, kMaxPendingReservationCommandCount};
+  std::function<void()> on_io_stopped_;
+  std::function<void()> change_callback_;
+  Callback change_notification_{[this] { notify_change(); }};
+  Callback group_release_{[this] { release_groups(); }};
+  LoadMeter load_meter_;
+  AttachmentIoState io_state_;  // Last, because its background tasks use the channels.
+};
+
+}  // namespace twinblock
