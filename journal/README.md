@@ -30,6 +30,7 @@ One file for each design decision, with its options, figures and failed attempts
 - [History checker](decisions/history-checker.md)
 - [Restores that look like a power loss](decisions/indistinguishable-restores.md)
 - [IO submission](decisions/io-submission.md)
+- [IO timeouts beyond 10 s](decisions/io-timeout.md)
 - [Large reads](decisions/large-reads.md)
 - [Manager state and leader failover](decisions/leader-failover.md)
 - [Extending the library's API](decisions/library-api.md)

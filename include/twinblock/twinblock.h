@@ -154,6 +154,10 @@ typedef enum twinblock_mode {
   TWINBLOCK_MODE_READ_ONLY = 2
 } twinblock_mode;
 
+/* As io_timeout_ms: IO waits until the volume is available, fenced or detached. Since API level 3; an earlier
+ * library takes it for 49 days. */
+#define TWINBLOCK_NO_TIMEOUT UINT32_MAX
+
 typedef struct twinblock_attach_options {
   twinblock_mode mode;
   bool preempt;               /* Fences conflicting attachments, even those of a live node. */

@@ -29,7 +29,8 @@ Result<AttachRequest> convert_attach_request(const twinblock_attach_request* sou
                         .mode = static_cast<pb::AttachmentMode>(mode),
                         .preempt = (request->flags & TWINBLOCK_ATTACH_PREEMPT) != 0,
                         .expected_attachment_id = AttachmentId{request->expected_attachment_id}};
-  if (request->io_timeout_ms != 0) options.io_timeout = std::chrono::milliseconds(request->io_timeout_ms);
+  static_assert(TWINBLOCK_NO_TIMEOUT == kNoIoTimeoutMs);
+  options.io_timeout = decode_io_timeout(request->io_timeout_ms);
   if (request->attach_timeout_ms != 0)
     options.attach_timeout = std::chrono::milliseconds(request->attach_timeout_ms);
   return AttachRequest{std::move(options), request->event_callback, request->event_user_data};

@@ -33,10 +33,11 @@ CancelledRequests::Attempt::~Attempt() {
 
 // The last attempt gets half of the client's timeout, in which it can still succeed.
 Duration CancelledRequests::Attempt::get_used_time() const {
-  if (history_.total_duration < OperationGate::kRequestTimeout) return {};
+  const Duration request_timeout = get_expiry_delay(owner_.attachment_.get_io_timeout());
+  if (history_.total_duration < request_timeout) return {};
   // One short attempt does not show the timeout, because its client may have been killed.
   const Duration client_timeout = std::max(history_.last_duration, history_.previous_duration);
-  return std::max<Duration>(OperationGate::kRequestTimeout - client_timeout / 2, 0s);
+  return std::max<Duration>(request_timeout - client_timeout / 2, 0s);
 }
 
 }  // namespace twinblock

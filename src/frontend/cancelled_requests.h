@@ -28,7 +28,7 @@ class CancelledRequests {
     Attempt(const Attempt&) = delete;
     ~Attempt();
 
-    // The part of OperationGate::kRequestTimeout that it must do without.
+    // The part of the IO timeout that it must do without.
     Duration get_used_time() const;
     void mark_complete() { is_tracked_ = false; }
 

@@ -116,7 +116,10 @@ void Export::limit_abandoned_writes() {
     return (record.flags & WriteRecord::kMatched) != 0;
   };
   if (!writes_.has_abandoned_entries()) return;
-  if (matched_record_deadline_ && environment_.get_time() >= *matched_record_deadline_) {
+  // A resend can wait, also unread, for as long as another request is stalled.
+  if (matched_record_deadline_ &&
+      environment_.get_time() >=
+          std::max(*matched_record_deadline_, gate_.get_last_stall_time() + kMatchedRecordTimeout)) {
     matched_record_deadline_.reset();
     writes_.remove_abandoned_entries([&](const WriteTable::Entry& entry) {
       return is_matched(writes_.get_record(entry)) && can_expire(entry);

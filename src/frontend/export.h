@@ -65,6 +65,7 @@ class Export {
   }
   bool has_refused_late_resend() const { return has_refused_late_resend_; }
   void mark_late_resend_refused() { has_refused_late_resend_ = true; }
+  const OperationGate& get_gate() const { return gate_; }
   WriteTable& get_write_table() { return writes_; }
   CancelledRequests& get_cancelled_requests() { return cancelled_requests_; }
   HeldRequests& get_held_requests() { return held_requests_; }

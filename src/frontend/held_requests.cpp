@@ -1,6 +1,5 @@
 #include "frontend/held_requests.h"
 
-#include "frontend/operation_gate.h"
 #include "io/task_scope.h"
 #include "protocol/volume_layout.h"
 
@@ -57,7 +56,7 @@ Duration HeldRequests::take_wait_time(const ByteRange& range) {
 }
 
 Duration HeldRequests::get_used_time(const ByteRange& range, Duration wait_time) const {
-  Duration max_time = OperationGate::kRequestTimeout - kMinRemainingTime;
+  Duration max_time = get_expiry_delay(attachment_.get_io_timeout()) - kMinRemainingTime;
   if (wait_time <= max_time) return wait_time;
   const uint64_t first_block = range.offset_bytes / kBlockSize;
   const uint64_t block_count = (range.get_end() + kBlockSize - 1) / kBlockSize - first_block;

@@ -20,22 +20,22 @@ class InputBacklog {
     const Duration wait_time =
         std::clamp<Duration>(wait_time_ - (environment_.get_time() - decay_time_), 0s, wait_time_);
     if (!may_be_new_input_) return wait_time;
-    return std::min<Duration>(wait_time, OperationGate::kRequestTimeout - kMinTimeoutOfNewInput);
+    return std::min<Duration>(wait_time, request_timeout_ - kMinTimeoutOfNewInput);
   }
 
   void record_pause() {
     if (!is_expiring()) pause_time_ = environment_.get_time();
   }
   // Precondition: the connection has not read since record_pause().
-  void record_timeout(size_t max_unread_count, uint64_t successful_write_count) {
+  void record_timeout(size_t max_unread_count, uint64_t successful_write_count, Duration request_timeout) {
+    request_timeout_ = request_timeout;
     if (!is_expiring()) {
       remaining_count_ = max_unread_count;
       total_send_delay_ = 0s;
       decay_time_ = environment_.get_time() + kDecayDelay;
       successful_write_count_ = successful_write_count;
     }
-    wait_time_ =
-        std::clamp<Duration>(environment_.get_time() - pause_time_, 0s, OperationGate::kRequestTimeout);
+    wait_time_ = std::clamp<Duration>(environment_.get_time() - pause_time_, 0s, request_timeout_);
   }
   void record_request() {
     was_input_empty_ = false;
@@ -71,6 +71,7 @@ class InputBacklog {
   static constexpr Duration kMinTimeoutOfNewInput = 2s;
 
   Environment& environment_;
+  Duration request_timeout_{};
   TimePoint decay_time_;
   uint64_t successful_write_count_ = 0;  // Of the export, at the first timeout.
   TimePoint pause_time_;

@@ -6,7 +6,7 @@ void OperationGate::report_status(const Status& status) {
   if (status.get_code() != ErrorCode::kTimeout) return;
   Operations expired;
   for (Operation& operation : waiting_) {
-    if (operation.deadline_ > attachment_.get_running_time(environment_)) break;
+    if (operation.arrival_time_ + request_timeout_ > attachment_.get_running_time(environment_)) break;
     expired.push_back(&operation);
   }
   // Latest first, so that the removal of one starts none of the others.
@@ -30,6 +30,7 @@ void OperationGate::add_operation(Operation& operation) {
 }
 
 void OperationGate::remove_operation(Operation& operation) {
+  if (is_stalled(operation, kRequestTimeout)) last_stall_time_ = environment_.get_time();
   operation.AutoUnlinkHook::unlink();
   if (alone_count_ == 0) return;
   operation.RangeHook::unlink();

@@ -14,7 +14,8 @@ class OperationGate {
 
  public:
   enum class Mode : uint8_t { kConcurrent, kAlone };
-  static constexpr Duration kRequestTimeout = 9750ms;
+  // By default. With an extended timeout, an operation that takes longer is stalled.
+  static constexpr Duration kRequestTimeout = get_expiry_delay(kDefaultIoTimeout);
 
   // One read or write, from its arrival to its completion or cancellation.
   class Operation : public AutoUnlinkHook, public RangeHook {
@@ -45,7 +46,7 @@ class OperationGate {
     OperationGate& gate_;
     Mode mode_;
     ByteRange range_;
-    TimePoint deadline_ = gate_.attachment_.get_running_time(gate_.environment_) + kRequestTimeout;
+    TimePoint arrival_time_ = gate_.attachment_.get_running_time(gate_.environment_);
     uint64_t arrival_sequence_ = 0;
     uint64_t start_sequence_ = 0;
     size_t blocker_count_ = 0;  // The earlier operations in the gate that conflict with it.
@@ -55,9 +56,18 @@ class OperationGate {
   OperationGate(Environment& environment, const Attachment& attachment)
       : environment_(environment), attachment_(attachment) {}
 
-  // G5: a timeout also fails the operations that have waited for kRequestTimeout. Under a volume's limit they
+  // G5: a timeout also fails the operations that have waited for as long. Under a volume's limit they
   // have no timer, so each would wait for a timeout of its own in turn.
   void report_status(const Status& status);
+  Duration get_request_timeout() const { return request_timeout_; }
+  bool has_extended_timeout() const { return request_timeout_ > kRequestTimeout; }
+  // Whether the oldest running operation arrived more than `age` ago.
+  bool has_stalled_operation(Duration age = kRequestTimeout) const {
+    return !running_.empty() && is_stalled(running_.front(), age);
+  }
+  TimePoint get_last_stall_time() const {
+    return has_stalled_operation() ? environment_.get_time() : last_stall_time_;
+  }
   uint64_t advance_sequence() { return ++sequence_; }
   // Precondition: an operation is running.
   uint64_t get_oldest_sequence() const { return running_.front().start_sequence_; }
@@ -69,6 +79,10 @@ class OperationGate {
   };
   using Operations = boost::container::small_vector<Operation*, 8>;
 
+  bool is_stalled(const Operation& operation, Duration age) const {
+    return has_extended_timeout() &&
+           attachment_.get_running_time(environment_) - operation.arrival_time_ > age;
+  }
   void add_operation(Operation& operation);
   void remove_operation(Operation& operation);
   void index_operation(Operation& operation);
@@ -77,6 +91,8 @@ class OperationGate {
 
   Environment& environment_;
   const Attachment& attachment_;
+  Duration request_timeout_ = get_expiry_delay(attachment_.get_io_timeout());
+  TimePoint last_stall_time_ = TimePoint::min();
   uint64_t sequence_ = 0;
   size_t alone_count_ = 0;  // The operations in the gate that have Mode::kAlone.
   IntrusiveList<Operation> waiting_;

@@ -50,7 +50,8 @@ def make_nvme_load_command(export, *arguments):
 class Daemon:
     """`twinblock serve` with a state directory and both socket front ends."""
 
-    def __init__(self, cluster, node="node-1", extra_arguments=()):
+    def __init__(self, cluster, node="node-1", extra_arguments=(), source_host=None):
+        self.source_host = source_host
         self.extra_arguments = extra_arguments
         self.cluster = cluster
         self.node = node
@@ -78,6 +79,7 @@ class Daemon:
                 HOST_NQN,
                 *self.extra_arguments,
             ],
+            self.source_host,
         )
         wait_until(
             lambda: self.process.assert_running()

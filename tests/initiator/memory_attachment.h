@@ -35,6 +35,7 @@ class MemoryAttachment final : public Attachment {
   AttachmentId get_id() const override { return AttachmentId{1}; }
   pb::AttachmentMode get_mode() const override { return mode_; }
   const pb::VolumeState& get_volume_state() const override { return state_; }
+  Duration get_io_timeout() const override { return io_timeout; }
   bool is_fenced() const override { return is_fenced_; }
   void set_change_callback(std::function<void()> callback) override {
     change_callback_ = std::move(callback);
@@ -84,6 +85,7 @@ class MemoryAttachment final : public Attachment {
   Task<Status> detach() override { co_return {}; }
 
   std::vector<std::byte> content;
+  Duration io_timeout = kDefaultIoTimeout;
   Duration latency = 100us;
   uint64_t available_bytes = UINT64_MAX;  // A read or write that starts at or beyond it times out.
   TimePoint manager_return_time = TimePoint::min();

@@ -22,7 +22,7 @@ struct AttachOptions {
   std::string volume_name;
   pb::AttachmentMode mode = pb::ATTACHMENT_MODE_EXCLUSIVE;
   bool preempt = false;
-  Duration io_timeout = 10s;  // G5. Time in which this process was paused does not count.
+  Duration io_timeout = kDefaultIoTimeout;  // G5. Time in which this process was paused does not count.
   Duration attach_timeout = 30s;
   // F3: an attachment of an earlier process, to be fenced and replaced atomically. Attaching fails with
   // kFenced if someone else has fenced it.

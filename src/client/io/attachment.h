@@ -6,6 +6,7 @@
 #include "base/bytes.h"
 #include "base/ids.h"
 #include "base/status.h"
+#include "client/io/io_timeout.h"
 #include "client/io/write_options.h"
 #include "io/environment.h"
 #include "io/task.h"
@@ -33,6 +34,7 @@ class Attachment {
   virtual pb::AttachmentMode get_mode() const = 0;
   // It may lack the registrants, and the attachments of other nodes.
   virtual const pb::VolumeState& get_volume_state() const = 0;
+  virtual Duration get_io_timeout() const { return kDefaultIoTimeout; }
   virtual bool is_fenced() const = 0;
   // F1: the fence of the attachment that it resumes is incomplete, so its IO to some groups may wait.
   virtual bool is_awaiting_fence() const { return false; }

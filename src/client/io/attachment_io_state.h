@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/io/io_context.h"
+#include "client/io/io_timeout.h"
 #include "client/mirror/written_block_cache.h"
 #include "io/task_scope.h"
 
@@ -8,10 +9,9 @@ namespace twinblock {
 
 // The state that the writers of one attachment share.
 struct AttachmentIoState {
-  // G5: an IO must have failed by `timeout`, and timers fire late under load, so it expires 2.5% earlier.
   AttachmentIoState(PauseClock& pause_clock, Duration timeout)
       : clock(pause_clock),
-        io_timeout(timeout - timeout / 40),
+        io_timeout(get_expiry_delay(timeout)),
         background_tasks(pause_clock.get_environment()) {}
 
   PauseClock& clock;

@@ -11,7 +11,8 @@ class VolumeAttachment final : public Attachment {
   VolumeAttachment(NodeServices& node, const AttachOptions& options, const pb::AttachReply& reply)
       : control_(node, options, AttachmentId{reply.attachment_id()},
                  [this] { queue_.admit_waiting_requests(); }),
-        queue_(node, control_, options.io_timeout) {
+        queue_(node, control_, options.io_timeout),
+        io_timeout_(options.io_timeout) {
     control_.set_initial_state(reply.volume());
   }
 
@@ -24,6 +25,7 @@ class VolumeAttachment final : public Attachment {
   AttachmentId get_id() const override { return control_.get_id(); }
   pb::AttachmentMode get_mode() const override { return control_.get_mode(); }
   const pb::VolumeState& get_volume_state() const override { return control_.get_volume_state(); }
+  Duration get_io_timeout() const override { return io_timeout_; }
   bool is_fenced() const override { return control_.is_fenced(); }
   bool is_awaiting_fence() const override { return control_.is_awaiting_fence(); }
   bool has_resumed_group() const override { return control_.has_resumed_group(); }
@@ -77,6 +79,7 @@ class VolumeAttachment final : public Attachment {
  private:
   AttachmentControl control_;
   IoQueue queue_;
+  Duration io_timeout_;
 };
 
 }  // namespace twinblock

@@ -45,6 +45,8 @@ class ExportRegistry {
   // These concern the wait for a manager. An export that then waits for its volume counts as resumed.
   Task<> wait_until_resumed() { return resumptions_.wait_for_all(); }
   Status check_resumed() const;
+  // Fails unless the running requests of the exports with an extended IO timeout end soon.
+  Task<Status> check_io_progress() const;
   // Completes all started IO, and adds the open connections to `state`. The registry is unusable afterwards.
   // Precondition: no export is resuming.
   Task<> suspend(pb::DaemonState& state);

@@ -5,7 +5,7 @@
 namespace twinblock {
 namespace {
 
-constexpr Duration kDrainTimeout = 11s;  // Longer than the IO timeout.
+constexpr Duration kDrainTimeout = 11s;  // Longer than the default IO timeout.
 
 ByteRange get_range(const ublksrv_io_desc& request) {
   return {request.start_sector * kSectorSize, uint64_t{request.nr_sectors} * kSectorSize};

@@ -64,8 +64,18 @@ Status run_attach(const GlobalOptions& global, const DaemonCommandOptions& optio
     // The daemon may have crashed before its reply, and its successor resumed the export.
     if (reply.get_code() == ErrorCode::kAlreadyExists) reply = find_export(options, request.attach());
   }
-  if (reply.is_ok()) print_endpoints(global, *reply);
-  return reply.get_status();
+  if (!reply.is_ok()) return reply.get_status();
+  const uint32_t io_timeout_ms = request.attach().io_timeout_ms();
+  if (io_timeout_ms != 0 &&
+      std::ranges::count(reply->exports(), io_timeout_ms, &pb::ExportDescription::io_timeout_ms) == 0) {
+    return make_error(
+        ErrorCode::kUnsupportedVersion,
+        "volume {} is attached, but without the requested --io-timeout. If the daemon runs an earlier "
+        "release, run `twinblock daemon restart`. Then detach the volume and attach it again",
+        options.volume_name);
+  }
+  print_endpoints(global, *reply);
+  return {};
 }
 
 Status run_detach(const GlobalOptions& global, const DaemonCommandOptions& options) {

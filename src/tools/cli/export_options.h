@@ -10,6 +10,7 @@ struct ExportOptions {
   std::string mode_name = "exclusive";
   bool preempt = false;
   std::vector<std::string> frontend_names;
+  uint32_t io_timeout_ms = 0;  // See pb::DaemonAttachRequest.
 };
 
 const std::string& get_mode_name(pb::AttachmentMode mode);

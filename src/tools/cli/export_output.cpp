@@ -2,6 +2,7 @@
 
 #include "base/address.h"
 #include "base/size.h"
+#include "client/io/io_timeout.h"
 #include "tools/cli/export_options.h"
 #include "tools/cli/output.h"
 
@@ -34,6 +35,9 @@ nlohmann::ordered_json to_json(const pb::ExportDescription& description) {
                                {"mode", get_mode_name(description.mode())},
                                {"size_bytes", description.size_bytes()},
                                {"state", get_state_name(description)}};
+  value["io_timeout_seconds"] = nullptr;
+  if (description.io_timeout_ms() != kNoIoTimeoutMs)
+    value["io_timeout_seconds"] = decode_io_timeout(description.io_timeout_ms()) / 1s;
   const std::pair<const char*, const std::string&> optional_fields[] = {
       {"failure", description.failure()},
       {"device", description.device_path()},

@@ -1,8 +1,10 @@
 """PostgreSQL with data checksums on a volume, through target kills and a crash of the node's daemon."""
 
 import contextlib
+import os
 import shutil
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -13,6 +15,9 @@ from harness.machine import wait_until
 PROGRAM_DIRECTORY = Path("/usr/lib/postgresql/15/bin")
 CLIENT_COUNT = 4
 CONNECTION_ARGUMENTS = ["--host=127.0.0.1", "--username=postgres"]
+PGBENCH = [PROGRAM_DIRECTORY / "pgbench", *CONNECTION_ARGUMENTS, "postgres"]
+NODE_HOST = "127.4.0.1"
+CUT_SECONDS = int(os.environ.get("TWINBLOCK_TEST_CUT_SECONDS", 15))
 
 
 def run_server_program(name, *arguments):
@@ -54,36 +59,80 @@ def run_postgresql(cluster, data_directory):
         server.terminate()
 
 
-@pytest.mark.slow
-def test_no_committed_transaction_is_lost(cluster, work_directory):
-    work_directory.chmod(0o711)
-    daemon = Daemon(cluster)
-    daemon.attach(cluster.create_volume("database", "512M"))
-    pgbench = [PROGRAM_DIRECTORY / "pgbench", *CONNECTION_ARGUMENTS, "postgres"]
-    with open_loop_device(cluster, daemon.get_uri("database")) as device:
+def check_database():
+    columns = {
+        "history": "delta",
+        "accounts": "abalance",
+        "tellers": "tbalance",
+        "branches": "bbalance",
+    }
+    sums = {run_query(f"SELECT sum({column}) FROM pgbench_{table}") for table, column in columns.items()}
+    assert len(sums) == 1
+    amcheck = [PROGRAM_DIRECTORY / "pg_amcheck", *CONNECTION_ARGUMENTS, "postgres"]
+    assert run_program(*amcheck, "--install-missing", "--heapallindexed", "--parent-check") == ""
+
+
+@contextlib.contextmanager
+def create_database(cluster, uri):
+    """Yields the data directory of a running server with pgbench's tables."""
+    cluster.work_directory.chmod(0o711)
+    with open_loop_device(cluster, uri) as device:
         run_program("mkfs.ext4", "-q", device)
         with mount_filesystem(cluster, device) as directory:
             data_directory = directory / "data"
             shutil.chown(directory, "postgres")
             run_server_program("initdb", "--data-checksums", "--locale=C", data_directory)
             with run_postgresql(cluster, data_directory):
-                run_program(*pgbench, "--initialize", "--scale=2")
-                log_arguments = ["--log", f"--log-prefix={work_directory}/committed"]
-                load = cluster.spawn(
-                    "pgbench", [*pgbench, "-n", "-c", CLIENT_COUNT, "-T", 3600, *log_arguments]
-                )
-                for _ in range(2):
-                    wait_for_transactions()
-                    target_id = cluster.get_replica_targets("database")[0]
-                    cluster.kill(target_id)
-                    cluster.wait_until_removed(target_id, "database")
-                    cluster.wait_until_healthy()
-                    cluster.start(only=target_id)
-                wait_for_transactions()
-                load.assert_running()
-                assert "abort" not in load.stderr_path.read_text()
-                daemon.process.kill()
-                load.wait()
+                run_program(*PGBENCH, "--initialize", "--scale=2")
+                yield data_directory
+
+
+@pytest.mark.slow
+def test_transactions_continue_after_a_link_cut(cluster):
+    server = cluster.serve(
+        cluster.create_volume("database", "512M"), source_host=NODE_HOST, io_timeout="never"
+    )
+    with create_database(cluster, server.get_uri()):
+        load = cluster.spawn("pgbench", [*PGBENCH, "-n", "-c", CLIENT_COUNT, "-T", 3600])
+        wait_for_transactions()
+        cluster.network.cut([NODE_HOST])
+        try:
+            time.sleep(CUT_SECONDS)
+        finally:
+            cluster.network.heal()
+        heal_time = time.monotonic()
+        run_query("UPDATE pgbench_accounts SET filler = 'after the cut' WHERE aid = 1")
+        commit_delay_seconds = time.monotonic() - heal_time
+        print(f"first commit {commit_delay_seconds:.2f} s after a cut of {CUT_SECONDS} s")
+        wait_for_transactions()
+        load.assert_running()
+        assert "abort" not in load.stderr_path.read_text()
+        load.kill()
+        sessions = "SELECT count(*) FROM pg_stat_activity WHERE application_name = 'pgbench'"
+        wait_until(lambda: run_query(sessions) == "0", "the end of pgbench's transactions")
+        check_database()
+    assert commit_delay_seconds < 3
+
+
+@pytest.mark.slow
+def test_no_committed_transaction_is_lost(cluster, work_directory):
+    daemon = Daemon(cluster)
+    daemon.attach(cluster.create_volume("database", "512M"))
+    with create_database(cluster, daemon.get_uri("database")) as data_directory:
+        log_arguments = ["--log", f"--log-prefix={work_directory}/committed"]
+        load = cluster.spawn("pgbench", [*PGBENCH, "-n", "-c", CLIENT_COUNT, "-T", 3600, *log_arguments])
+        for _ in range(2):
+            wait_for_transactions()
+            target_id = cluster.get_replica_targets("database")[0]
+            cluster.kill(target_id)
+            cluster.wait_until_removed(target_id, "database")
+            cluster.wait_until_healthy()
+            cluster.start(only=target_id)
+        wait_for_transactions()
+        load.assert_running()
+        assert "abort" not in load.stderr_path.read_text()
+        daemon.process.kill()
+        load.wait()
 
     # pgbench logs a transaction once its commit is acknowledged.
     committed_count = len(next(work_directory.glob("committed.*")).read_text().splitlines())
@@ -92,18 +141,7 @@ def test_no_committed_transaction_is_lost(cluster, work_directory):
     with open_loop_device(cluster, daemon.get_uri("database")) as device:
         with mount_filesystem(cluster, device), run_postgresql(cluster, data_directory):
             assert committed_count <= count_transactions() <= committed_count + CLIENT_COUNT
-            columns = {
-                "history": "delta",
-                "accounts": "abalance",
-                "tellers": "tbalance",
-                "branches": "bbalance",
-            }
-            sums = {
-                run_query(f"SELECT sum({column}) FROM pgbench_{table}") for table, column in columns.items()
-            }
-            assert len(sums) == 1
-            amcheck = [PROGRAM_DIRECTORY / "pg_amcheck", *CONNECTION_ARGUMENTS, "postgres"]
-            assert run_program(*amcheck, "--install-missing", "--heapallindexed", "--parent-check") == ""
+            check_database()
         with mount_filesystem(cluster, device):
             run_server_program("pg_checksums", "--check", data_directory)
         run_program("fsck.ext4", "-fn", device)

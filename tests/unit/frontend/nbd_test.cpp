@@ -167,7 +167,7 @@ TEST_F(NbdTest, OnlyASmallRequestAfterABacklogGetsATimeoutOfItsOwn) {
     InputBacklog backlog(process);
     backlog.record_pause();
     simulation.run_for(OperationGate::kRequestTimeout);
-    backlog.record_timeout(Connection::kMaxRequestCount, 0);
+    backlog.record_timeout(Connection::kMaxRequestCount, 0, OperationGate::kRequestTimeout);
     backlog.record_empty_input(kLargeBytes);
     simulation.run_for(50ms);
     backlog.record_input(sizeof(nbd::Request), 0);
