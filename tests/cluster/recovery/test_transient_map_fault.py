@@ -119,6 +119,11 @@ def test_pages_of_a_drive_from_an_image_restore_no_block(start_cluster):
     cluster.wait_until_healthy()
     with open_volume(cluster, "data") as handle:
         assert [read_block(handle, block) for block in blocks] == [None] * len(blocks)
+    # Both drives have kept their pages, so an operator gets the newer content.
+    cluster.run("volume", "salvage", "data", accept_unproven_blocks=True, yes=True)
+    with open_volume(cluster, "data") as handle:
+        for block in blocks:
+            assert read_block(handle, block) == make_block("new", block)
 
 
 def lose_pages_with_different_ranges(start_cluster, is_merged, has_successor=False):
