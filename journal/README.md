@@ -39,6 +39,7 @@ One file for each design decision, with its options, figures and failed attempts
 - [Limits that a cluster reaches with time](decisions/long-running-clusters.md)
 - [Blocks that no replica can prove current](decisions/lost-blocks.md)
 - [Restoring lost blocks from the page of any mirror](decisions/lost-pages.md)
+- [Proved ancestry, and an explicit bootstrap](decisions/metadata-ancestry.md)
 - [Keeping old metadata from leading](decisions/metadata-quorum.md)
 - [Nodes that recover without an administrator](decisions/node-recovery.md)
 - [Local processes, remote restarts and the HTTP API](decisions/operations-interfaces.md)
@@ -60,6 +61,7 @@ One file for each design decision, with its options, figures and failed attempts
 - [Running the full deployment](decisions/scale-test.md)
 - [Shared writes: token round, seal or one round trip](decisions/shared-writes.md)
 - [Logs, DNS and peers that do not read](decisions/side-channels.md)
+- [An optional wait after a site reboot](decisions/site-reboot-confirmation.md)
 - [The front ends in the simulator](decisions/simulated-front-ends.md)
 - [A simulator oracle without exemptions](decisions/simulator-oracle.md)
 - [Cluster simulator](decisions/simulator.md)

@@ -62,8 +62,7 @@ Status check_manager_release(std::string_view version, uint32_t protocol_version
 Status check_leader_support(const pb::AdminRequest& request, uint32_t protocol_version) {
   // Its salvage and its metadata recovery destroy copies that this release keeps.
   const bool needs_current_leader = request.has_salvage_volume() || request.has_recover_metadata() ||
-                                    request.has_bootstrap_cluster() ||
-                                    request.confirm_metadata().delete_diverged_replicas();
+                                    request.has_bootstrap_cluster() || request.has_delete_diverged_replicas();
   if (!needs_current_leader || !is_previous_release(protocol_version)) return {};
   return make_error(
       ErrorCode::kUnsupportedVersion,

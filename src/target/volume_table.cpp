@@ -6,7 +6,8 @@ namespace twinblock {
 
 bool is_same_descriptor(const pb::VolumeState& left, const pb::VolumeState& right) {
   return left.volume().SerializeAsString() == right.volume().SerializeAsString() &&
-         left.reservation().SerializeAsString() == right.reservation().SerializeAsString();
+         left.reservation().SerializeAsString() == right.reservation().SerializeAsString() &&
+         left.kept_replicas().empty() == right.kept_replicas().empty();
 }
 
 VolumeTable::Change VolumeTable::apply_state(const pb::VolumeState& state) {

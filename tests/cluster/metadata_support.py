@@ -46,6 +46,12 @@ def restore_manager(cluster):
     (cluster.work_directory / "backup").rename(cluster.directory / "manager-1")
 
 
+def set_reboot_confirmation(cluster, is_required):
+    """Applies from the next start of the manager."""
+    path = cluster.directory / "manager-1/config.toml"
+    path.write_text(f"confirm_site_reboot = {str(is_required).lower()}\n{path.read_text()}")
+
+
 def start_processes(cluster, *process_ids):
     for process_id in process_ids:
         cluster.start(only=process_id)

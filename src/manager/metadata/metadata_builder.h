@@ -8,7 +8,7 @@
 
 #include "base/random.h"
 #include "io/metadata_store.h"
-#include "manager/metadata/recovery_evidence.h"
+#include "manager/metadata/diverged_groups.h"
 
 namespace twinblock::manager {
 
@@ -27,11 +27,13 @@ struct RecoveredMetadata {
   size_t volume_count = 0;
   std::vector<std::string> unproven_volume_names;  // A missing drive may have a newer record of these.
   std::vector<pb::StoredDrive> missed_sources;     // A salvage has to wait for these drives (R5).
+  std::vector<std::string> forked_volume_names;    // Those in a group with an unused history.
 };
 
 // The mutations erase the records with `old_keys` that they do not write again.
 RecoveredMetadata build_metadata(const ShardInventories& shards, const AttachedVolumes& attached_volumes,
-                                 const RecoveryEvidence& evidence, const pb::StoredCluster& cluster,
-                                 const std::set<std::string>& old_keys, Random& random);
+                                 const RecoveryEvidence& evidence, const UnusedHistories& unused_histories,
+                                 const pb::StoredCluster& cluster, const std::set<std::string>& old_keys,
+                                 Random& random);
 
 }  // namespace twinblock::manager

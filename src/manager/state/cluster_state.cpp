@@ -142,6 +142,7 @@ void ClusterState::update_placeability(Drive& drive) {
 
 Group& ClusterState::add_group(GroupId id, uint32_t copy_count) {
   Group& group = groups[id];
+  group.requires_reboot_confirmation = options.requires_reboot_confirmation;
   group.stored.record_.active.set_group_id(to_integer(id));
   edit_group(group).active.set_copy_count(copy_count);
   group.encoded_active = make_client_record(group.get_active()).SerializeAsString();

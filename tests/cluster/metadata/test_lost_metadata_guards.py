@@ -100,5 +100,15 @@ def test_refused_detach_completes_after_the_recovery(start_cluster):
     wait_until(lambda: not cluster.show_volume("data")["attachments"], "the detach", timeout_seconds=30)
 
 
+def test_bootstrap_is_refused_beside_the_drives_of_a_cluster(start_cluster):
+    cluster, _ = start_with_one_group(start_cluster, targets=2)
+    assert_refused(cluster.run("cluster", "bootstrap", check=False), "exists already")
+    cluster.kill("manager-1")
+    erase_metadata(cluster)
+    cluster.start()
+    wait_for_running_targets(cluster, 2)
+    assert_refused(cluster.run("cluster", "bootstrap", check=False), "recover-metadata")
+
+
 def test_new_cluster_can_be_stopped(start_cluster):
     assert "2 of 2 drives are sealed" in start_cluster(targets=2).run("cluster", "stop").stdout

@@ -114,6 +114,7 @@ def test_every_operation_matches_the_openapi_document(cluster):
     call_operation("post", "/v1/recover-metadata", body={})
     call_operation("delete", "/v1/volumes/{name}", "data")
     call_operation("get", "/v1/volumes/{name}", "data", expected_status=404)
+    call_operation("post", "/v1/delete-diverged-replicas")
     call_operation("post", "/v1/bootstrap", expected_status=409)
     call_operation("post", "/v1/confirm-metadata", body={})
     call_operation("post", "/v1/confirm-drives", body={"accept_torn_blocks": True})

@@ -24,6 +24,7 @@ from metadata_support import (
     restore_drive_image,
     restore_manager,
     save_drive_image,
+    set_reboot_confirmation,
     start_processes,
     wait_for_running_targets,
     wait_for_status_text,
@@ -73,9 +74,21 @@ def test_replica_with_a_damaged_map_page_takes_no_data_from_an_unproven_mirror(
     assert connect_nbd(cluster.serve("data", mode="read-only").get_uri()).pread(BLOCK_SIZE, 0) == NEW_BLOCK
 
 
-@known_issue("every copy of a write is restored from an image, and no witness survives")
-def test_restored_mirrors_without_witnesses_return_no_old_data(start_cluster, open_node):
-    cluster, target_ids = start_with_one_group(start_cluster, targets=2)
+def check_undetectable_restore(cluster, node, requires_confirmation):
+    """A boundary: the restore equals a power loss, so only `confirm_site_reboot` prevents old data."""
+    if requires_confirmation:
+        wait_for_status_text(cluster, "confirm-drives")
+        assert isinstance(attempt_read(node), str)
+    else:
+        cluster.wait_until_healthy()
+        assert attempt_read(node) == OLD_BLOCK
+
+
+# With five targets, the majority has not rebooted.
+@pytest.mark.parametrize("requires_confirmation, target_count", [(False, 2), (True, 2), (True, 5)])
+def test_restored_mirrors_without_witnesses(start_cluster, open_node, requires_confirmation, target_count):
+    cluster, target_ids = start_with_one_group(start_cluster, targets=target_count)
+    set_reboot_confirmation(cluster, requires_confirmation)
     handle = connect_nbd((server := cluster.serve("data")).get_uri())
     cluster.kill("manager-1")
     for target_id in target_ids:
@@ -86,9 +99,7 @@ def test_restored_mirrors_without_witnesses_return_no_old_data(start_cluster, op
     for target_id in target_ids:
         restore_drive_image(cluster, target_id)
     cluster.start()
-    result = attempt_read(open_node("reader"))
-    with expect_defect():
-        assert result != OLD_BLOCK
+    check_undetectable_restore(cluster, open_node("reader"), requires_confirmation)
 
 
 def test_restored_mirror_beside_a_corrupt_last_commit_returns_no_old_data(start_cluster, open_node):
@@ -142,18 +153,16 @@ def test_write_that_only_a_former_replica_has_kept_is_not_replaced_by_old_data(s
     assert attempt_read(open_node("reader")) == NEW_BLOCK
 
 
-@known_issue("restored members serve old data if the former replica with the write returns after their merge")
-def test_write_of_a_former_replica_that_returns_late_is_not_replaced_by_old_data(start_cluster, open_node):
+@pytest.mark.parametrize("requires_confirmation", [False, True])
+def test_restored_members_without_the_former_replica_that_has_the_write(
+    start_cluster, open_node, requires_confirmation
+):
     cluster, member_ids = restore_members_after_resent_write(start_cluster)
+    set_reboot_confirmation(cluster, requires_confirmation)
     start_processes(cluster, "manager-1", *member_ids)
     wait_for_running_targets(cluster, 2)
-    cluster.run("cluster", "confirm-metadata", check=False)
-    cluster.wait_until_healthy()
-    cluster.start()
-    wait_for_running_targets(cluster, 3)
-    result = attempt_read(open_node("reader"))
-    with expect_defect():
-        assert result != OLD_BLOCK
+    cluster.run("cluster", "confirm-metadata")
+    check_undetectable_restore(cluster, open_node("reader"), requires_confirmation)
 
 
 def test_truthful_confirmation_after_a_zeroed_commit_returns_no_old_data(start_cluster, open_node):
@@ -172,7 +181,9 @@ def test_truthful_confirmation_after_a_zeroed_commit_returns_no_old_data(start_c
     assert attempt_read(open_node("reader")) == NEW_BLOCK
 
 
-def restore_site_without_its_newer_targets(start_cluster, replace_metadata=restore_manager):
+def restore_site_without_its_newer_targets(
+    start_cluster, replace_metadata=restore_manager, requires_confirmation=False
+):
     """Returns the cluster and the restored targets."""
     cluster, old_ids = start_with_one_group(start_cluster, targets=2)
     cluster.kill("manager-1")
@@ -186,6 +197,7 @@ def restore_site_without_its_newer_targets(start_cluster, replace_metadata=resto
     write_block(cluster, "new")
     kill_simultaneously(cluster, *cluster.list_process_ids())
     replace_metadata(cluster)
+    set_reboot_confirmation(cluster, requires_confirmation)
     for target_id in old_ids:
         restore_drive_image(cluster, target_id)
     start_processes(cluster, "manager-1", *old_ids)
@@ -218,12 +230,21 @@ def test_recovered_site_does_not_replace_the_data_of_the_newer_targets(start_clu
     assert_refused(cluster.run("cluster", "recover-metadata", check=False), "take out or format")
 
 
-@known_issue("the metadata and all targets that it lists are restored while newer targets are absent")
-def test_restored_metadata_with_all_its_targets_returns_no_old_data(start_cluster, open_node):
-    restore_site_without_its_newer_targets(start_cluster)
-    result = attempt_read(open_node("reader"))
-    with expect_defect():
-        assert result != OLD_BLOCK
+@pytest.mark.parametrize("requires_confirmation", [False, True])
+def test_restored_metadata_with_all_its_targets(start_cluster, open_node, requires_confirmation):
+    cluster, _ = restore_site_without_its_newer_targets(
+        start_cluster, requires_confirmation=requires_confirmation
+    )
+    check_undetectable_restore(cluster, open_node("reader"), requires_confirmation)
+    if requires_confirmation:
+        cluster.start()
+        wait_for_status_text(cluster, "recover-metadata")
+        wait_for_running_targets(cluster, 4)
+        cluster.run("cluster", "recover-metadata")
+        wait_for_status_text(cluster, "confirm_site_reboot")
+        wait_for_running_targets(cluster, 4)
+        cluster.run("cluster", "confirm-drives")
+        assert read_block(cluster) == NEW_BLOCK
 
 
 @known_issue("one absent target after a site reboot needs an operator, even after a clean stop")

@@ -221,6 +221,23 @@ TEST_F(CommandLogTest, LostRequestIsExecutedUnlessItsNameWasReused) {
   EXPECT_EQ(expect_admin("list_volumes {}").volumes(0).name(), "v");
 }
 
+TEST_F(CommandLogTest, NewVoterReceivesTheKeysOfAllLoggedHttpRequests) {
+  constexpr uint64_t kKeyCount = 1000;
+  start_with_one_group();
+  for (uint64_t key = 1; key <= kKeyCount; ++key)
+    expect_admin(fmt::format(
+        "idempotency_key: {0} may_be_resend: true update_volume {{ name: 'v' iops_limit: 1000 }}", key));
+  std::set<uint64_t> received_keys;
+  StubTarget& voter = add_target();
+  voter.update_observer = [&](const pb::TargetUpdate& update) {
+    for (const pb::CommandKeys& record : update.vote_request().command_keys())
+      received_keys.insert(record.keys().begin(), record.keys().end());
+  };
+  voter.start();
+  simulation.run_for(5s);
+  EXPECT_EQ(received_keys.size(), kKeyCount);
+}
+
 TEST_F(CommandLogTest, DelayedCommandStartsOnlyWithItsTargetSet) {
   start_with_one_group();
   for (const char* command : {"confirm_drives {}", "confirm_metadata {}", "salvage_volume { name: 'v' }",

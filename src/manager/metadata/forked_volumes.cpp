@@ -1,0 +1,98 @@
+#include "manager/metadata/forked_volumes.h"
+
+#include "protocol/group_record.h"
+#include "protocol/volume_layout.h"
+
+namespace twinblock::manager {
+
+ForkedVolumes::ForkedVolumes(const ShardInventories& shards,
+                             const std::map<uint32_t, pb::StoredGroup>& groups,
+                             const UnusedHistories& unused_histories)
+    : unused_histories_(unused_histories) {
+  for (const auto& [id, shard] : shards) {
+    for (const pb::VolumeState& descriptor : shard.volumes->volume_inventory()) {
+      descriptors_[{id, descriptor.volume().volume_id()}] = &descriptor;
+      if (!descriptor.kept_replicas().empty()) kept_volume_ids_.insert(descriptor.volume().volume_id());
+    }
+    for (const pb::DriveInventory& drive : shard.registration.drives()) {
+      if (!is_readable(drive)) continue;
+      for (const pb::ReplicaReport& report : drive.replicas()) {
+        const pb::Replica* member =
+            find_replica(groups.at(report.group_id()).active(), drive.report().drive_uuid());
+        // The volumes arrive with the activation.
+        if (member != nullptr && is_in_sync(*member) &&
+            report.active_record().epoch() >= member->join_epoch())
+          in_sync_replicas_[GroupId{report.group_id()}].push_back({id, member->drive_uuid(), &report});
+      }
+    }
+  }
+}
+
+std::span<const ForkedVolumes::ReportedReplica> ForkedVolumes::list_replicas(GroupId group_id) const {
+  const auto entry = in_sync_replicas_.find(group_id);
+  if (entry == in_sync_replicas_.end()) return {};
+  return entry->second;
+}
+
+const pb::VolumeState* ForkedVolumes::find_descriptor(const ReportedReplica& replica,
+                                                      uint64_t volume_id) const {
+  const auto entry = descriptors_.find({replica.shard_id, volume_id});
+  if (entry == descriptors_.end()) return nullptr;
+  const auto is_replica = [&](const pb::GroupEpoch& kept) {
+    return kept.group_id() == replica.report->group_id() && kept.drive_uuid() == replica.drive_uuid &&
+           kept.epoch() == replica.report->installed_epoch();
+  };
+  const auto& kept_replicas = entry->second->kept_replicas();
+  return kept_replicas.empty() || std::ranges::any_of(kept_replicas, is_replica) ? entry->second : nullptr;
+}
+
+bool ForkedVolumes::is_forked(const pb::VolumeRecord& volume) const {
+  return kept_volume_ids_.contains(volume.volume_id()) || has_unused_history(volume, unused_histories_);
+}
+
+ForkOutcome ForkedVolumes::decide_outcome(const pb::VolumeRecord& volume, bool has_recorded_deletion) const {
+  bool has_survived_in_fork = false;
+  bool is_complete = true;
+  for (const VolumeLayout layout(volume); const GroupId group_id : layout.get_group_ids()) {
+    // The absent replicas may have applied the deletion.
+    if (has_recorded_deletion && list_replicas(group_id).empty()) is_complete = false;
+    for (const ReportedReplica& replica : list_replicas(group_id)) {
+      const pb::VolumeState* descriptor = find_descriptor(replica, volume.volume_id());
+      if (descriptor == nullptr) {
+        is_complete = false;
+      } else if (unused_histories_.contains(to_integer(group_id)) || !descriptor->kept_replicas().empty()) {
+        has_survived_in_fork = true;
+      }
+    }
+  }
+  if (has_recorded_deletion && !has_survived_in_fork) return ForkOutcome::kDeleted;
+  return is_complete ? ForkOutcome::kRestored : ForkOutcome::kUnknown;
+}
+
+bool ForkedVolumes::are_forked_groups_serving(const pb::VolumeRecord& volume) const {
+  const auto is_serving = [](const ReportedReplica& replica) { return replica.report->is_serving(); };
+  return std::ranges::all_of(VolumeLayout(volume).get_group_ids(), [&](GroupId group_id) {
+    return !unused_histories_.contains(to_integer(group_id)) ||
+           std::ranges::any_of(list_replicas(group_id), is_serving);
+  });
+}
+
+bool has_unused_history(const pb::VolumeRecord& volume, const UnusedHistories& unused_histories) {
+  return std::ranges::any_of(VolumeLayout(volume).get_group_ids(), [&](GroupId group_id) {
+    return unused_histories.contains(to_integer(group_id));
+  });
+}
+
+std::set<uint32_t> list_groups_of_set_aside_volumes(const ShardInventories& shards) {
+  std::set<uint32_t> group_ids;
+  for (const auto& [id, shard] : shards) {
+    for (const pb::VolumeState& descriptor : shard.volumes->volume_inventory()) {
+      if (descriptor.state_version() != kSetAsideVersion) continue;
+      for (const pb::VolumeExtent& extent : descriptor.volume().extents())
+        group_ids.insert(extent.group_ids().begin(), extent.group_ids().end());
+    }
+  }
+  return group_ids;
+}
+
+}  // namespace twinblock::manager

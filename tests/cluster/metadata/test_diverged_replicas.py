@@ -1,0 +1,114 @@
+"""Two histories of one group keep their blocks, and an operator can serve either."""
+
+import pytest
+
+from harness.machine import wait_until
+from maintenance_support import start_with_one_group, wait_for_problem
+from metadata_support import (
+    kill_simultaneously,
+    read_block,
+    start_processes,
+    wait_for_running_targets,
+    wait_for_status_text,
+    write_block,
+)
+from operations_support import assert_refused
+from recovery_support import MIB, check_volume, erase_metadata, fill_volume, make_block
+
+
+class ForkedCluster:
+    """Only the current targets have the last write. A forced recovery continues on the outdated ones."""
+
+    def __init__(self, start_cluster):
+        self.cluster, (former_id, self.mirror_id) = start_with_one_group(start_cluster, targets=4)
+        self.cluster.kill(former_id)
+        self.cluster.wait_until_removed(former_id, "data")
+        self.cluster.wait_until_healthy()
+        self.current_ids = self.cluster.get_replica_targets("data")
+        (spare_id,) = set(self.cluster.list_process_ids("target")) - {former_id, *self.current_ids}
+        self.outdated_ids = [former_id, spare_id]
+        self.cluster.run("target", "drain", spare_id)
+        write_block(self.cluster, "current")
+
+    def continue_on_outdated_targets(self):
+        kill_simultaneously(self.cluster, "manager-1", self.outdated_ids[1], *self.current_ids)
+        erase_metadata(self.cluster)
+        start_processes(self.cluster, "manager-1", *self.outdated_ids)
+        wait_for_running_targets(self.cluster, 2)
+        self.cluster.run("cluster", "recover-metadata", allow_missing_targets=True)
+        wait_for_running_targets(self.cluster, 2)
+        assert_refused(self.cluster.run("volume", "salvage", "data", check=False), "--accept-total-loss")
+        self.cluster.run("cluster", "confirm-metadata", accept_unproven_groups=True)
+        # This ends the wait of 60 s for the absent mirror.
+        self.cluster.run("target", "drain", self.mirror_id, timeout=1, check=False)
+        self.cluster.wait_until_healthy()
+        write_block(self.cluster, "outdated")
+
+    def return_current_targets(self):
+        self.cluster.start()
+        wait_for_status_text(self.cluster, "recover-metadata")
+        wait_until(self.are_all_targets_connected, "the targets")
+
+    def are_all_targets_connected(self):
+        return sum(target["state"] != "down" for target in self.cluster.get_status()["targets"]) == 4
+
+    def set_aside(self, target_ids):
+        self.cluster.run("cluster", "recover-metadata", set_aside=",".join(target_ids))
+        self.cluster.wait_until_healthy()
+        wait_for_running_targets(self.cluster, 4)
+        assert set(wait_for_problem(self.cluster, cause="drive_diverged")["targets"]) == set(target_ids)
+
+
+@pytest.fixture
+def fork(start_cluster):
+    return ForkedCluster(start_cluster)
+
+
+def test_operator_serves_either_history_and_deletes_the_other(fork):
+    cluster = fork.cluster
+    fork.continue_on_outdated_targets()
+    fork.return_current_targets()
+    assert_refused(cluster.run("cluster", "recover-metadata", check=False), "two histories")
+    server = cluster.serve("data")
+    fork.set_aside(fork.outdated_ids)
+    assert cluster.show_volume("data")["attachments"] == []
+    server.kill()
+    assert read_block(cluster) == make_block("current", 0)
+    fork.set_aside(fork.current_ids)
+    assert read_block(cluster) == make_block("outdated", 0)
+    assert "deleted 2 diverged replicas" in cluster.run("cluster", "delete-diverged-replicas").stdout
+    assert "drive_diverged" not in [problem["cause"] for problem in cluster.get_status()["problems"]]
+    cluster.run("target", "drain", fork.outdated_ids[0])
+    cluster.verify_volume("data")
+    assert read_block(cluster) == make_block("outdated", 0)
+
+
+@pytest.mark.parametrize("is_deleted_before_return", [False, True])
+def test_volume_deletion_keeps_the_blocks_of_diverged_replicas(fork, is_deleted_before_return):
+    cluster = fork.cluster
+    fork.continue_on_outdated_targets()
+    if not is_deleted_before_return:
+        fork.return_current_targets()
+    cluster.run("volume", "delete", "data")
+    fork.return_current_targets()
+    # The reply needs a later vote than the one that releases the deletion.
+    cluster.run("credential", "revoke", 12345, check=False)
+    fork.set_aside(fork.outdated_ids)
+    assert read_block(cluster) == make_block("current", 0)
+
+
+def test_missed_resize_and_volume_survive_a_second_resize_and_a_drain(fork):
+    cluster = fork.cluster
+    cluster.run("volume", "resize", "data", size="8M")
+    fill_volume(cluster, "data", MIB, offset_bytes=6 * MIB)
+    fill_volume(cluster, cluster.create_volume("missed", MIB), MIB)
+    fork.continue_on_outdated_targets()
+    assert cluster.show_volume("data")["size_bytes"] == 4 * MIB
+    cluster.run("volume", "resize", "data", size="8M")
+    fork.return_current_targets()
+    fork.set_aside(fork.current_ids)
+    for target_id in fork.current_ids:
+        cluster.run("target", "drain", target_id)
+    fork.set_aside(fork.outdated_ids)
+    check_volume(cluster, "data", MIB, offset_bytes=6 * MIB)
+    check_volume(cluster, "missed", MIB)
