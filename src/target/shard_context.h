@@ -42,13 +42,12 @@ struct ShardContext {
     const auto entry = replicas.find(group_id);
     return entry == replicas.end() ? nullptr : entry->second;
   }
-  // For such an epoch, `digest_block_count` of a kRead is the index of its replica plus 1.
   Replica* find_replica(const RequestHeader& header) const {
     const GroupId group_id = header.range.segment.group_id;
-    if (header.digest_block_count == 0 || header.opcode != Opcode::kRead) return find_replica(group_id);
-    const uint32_t index = header.digest_block_count - 1;
+    const std::optional<uint32_t> index = find_replica_index(header);
+    if (!index) return find_replica(group_id);
     const auto entry = salvage_sources.find(group_id);
-    return entry == salvage_sources.end() || index >= entry->second.size() ? nullptr : entry->second[index];
+    return entry == salvage_sources.end() || *index >= entry->second.size() ? nullptr : entry->second[*index];
   }
 };
 

@@ -33,7 +33,7 @@ RawRequest consume_request(FuzzedDataProvider& input, const ScriptedCluster& clu
   header.read_mode = static_cast<ReadMode>(consume_number(input, 3));
   header.lock_id = LockId{consume_number(input, 8)};
   header.grant_count = consume_number(input, 8);
-  header.digest_block_count = consume_number(input, 16);
+  header.argument = consume_number(input, 16);
   if (consume_number(input, 8) == 7) {
     header.epoch = Epoch{consume_number(input, 4)};
     header.attachment_id = AttachmentId{consume_number(input, 6)};

@@ -39,7 +39,7 @@ Task<> DelegatedRepairs::run_worker() {
 
 Task<> DelegatedRepairs::report_no_space(BlockRange range, Repair repair) {
   const RequestHeader header{
-      .opcode = Opcode::kProbe, .flags = kRequestRepairLacksSpace, .epoch = repair.epoch, .range = range};
+      .opcode = Opcode::kProbe, .flags = kProbeRepairLacksSpace.mask, .epoch = repair.epoch, .range = range};
   // The manager repeats the delegation until the replicas have reported.
   for (int index = 0; index < repair.replica_count; ++index)
     std::ignore = co_await client_->call_replica(index, header, repair.deadline);

@@ -7,9 +7,6 @@
 
 namespace twinblock {
 
-// kProbe: a full drive has refused a delegated repair of the volume. Earlier releases ignore it.
-constexpr uint8_t kRequestRepairLacksSpace = kRequestMayOmitData;
-
 // F1: repairs unsettled blocks for replicas that cannot reach each other. Errors are ignored, because the
 // manager repeats a delegation until the replicas find their blocks settled.
 class DelegatedRepairs {

@@ -182,7 +182,7 @@ Task<Status> read_without_space(const EpochContext& context, BlockRange range, R
     }
     if (batch.mask == 0) continue;
     ReplicaFanOut fan_out(context, range);
-    fan_out.get_header().flags |= kRequestMayOmitData;
+    fan_out.get_header().flags |= kRepairMayOmitData.mask;
     fan_out.set_payload(to_span(batch.written_runs), batch.data);
     fan_out.send(batch.mask & mask, Opcode::kRepairWrite);
     TWINBLOCK_CO_RETURN_IF_ERROR(co_await fan_out);

@@ -47,7 +47,7 @@ Task<Result<TokenGrant>> TokenSource::request_token(const EpochContext& context,
   const ReplicaMask probe_mask =
       is_rule_enabled(ProtocolRule::kTokenProbe) ? members.all & ~to_mask(owner) : 0;
   ReplicaFanOut fan_out(context, range);
-  fan_out.get_header().digest_block_count = token_count;
+  fan_out.get_header().argument = token_count;
   if (range_locks_ != nullptr) {
     range_locks_->remove_locks(range);
     fan_out.get_header().flags |= kRequestRevokesRangeLocks;

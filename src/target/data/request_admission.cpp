@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/simulation_hooks.h"
+#include "target/data/opcode_table.h"
 #include "target/recovery/version_layers.h"
 #include "target/replica.h"
 #include "target/target_drive.h"
@@ -10,28 +11,10 @@
 namespace twinblock {
 namespace {
 
-enum class Access : uint8_t { kNone, kRead, kWrite };
-
 Access get_required_access(const RequestHeader& header) {
-  switch (header.opcode) {
-    // An attachment that has lost its access still cleans up after itself.
-    case Opcode::kProbe:
-    case Opcode::kSettle:
-    case Opcode::kUnlock:
-      return Access::kNone;
-    case Opcode::kRead:
-      return (header.flags & kRequestCountsAsGrant) != 0 ? Access::kWrite : Access::kRead;
-    case Opcode::kDigest:
-    case Opcode::kRepairingRead:
-      return Access::kRead;
-    case Opcode::kToken:
-    case Opcode::kWrite:
-    case Opcode::kLockedWrite:
-    case Opcode::kRepairWrite:
-    case Opcode::kLock:
-      break;
-  }
-  return Access::kWrite;
+  // The read before an exclusive partial write is a step of that write.
+  if (header.opcode == Opcode::kRead && (header.flags & kRequestCountsAsGrant) != 0) return Access::kWrite;
+  return get_opcode_entry(header.opcode).access;
 }
 
 Status check_epoch(const RequestHeader& header, const Replica* replica) {
@@ -59,9 +42,10 @@ Status check_range(const RequestHeader& header, VolumeTable& volumes) {
 Status admit_agent(ShardContext& shard, const DataPeer& peer, const RequestHeader& header,
                    const Replica& replica) {
   const Opcode opcode = header.opcode;
-  const bool is_read = opcode == Opcode::kProbe || opcode == Opcode::kDigest ||
-                       (opcode == Opcode::kRead && get_required_access(header) == Access::kRead);
-  const bool is_repair = is_read || opcode == Opcode::kRepairWrite || opcode == Opcode::kSettle;
+  const AgentUse use = get_opcode_entry(opcode).agent_use;
+  const bool is_read =
+      use == AgentUse::kRepairOrVerification && get_required_access(header) != Access::kWrite;
+  const bool is_repair = is_read || use == AgentUse::kRepair;
   bool is_allowed = false;
   if (peer.identity.role == Role::kTarget) {
     const auto& members = replica.get_active_record().replicas();

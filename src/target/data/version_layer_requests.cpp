@@ -1,5 +1,7 @@
 // The requests that concern the versions of lost blocks (R12).
-#include "target/data/data_connection.h"
+#include <algorithm>
+
+#include "target/data/request_handlers.h"
 #include "target/recovery/preserved_versions.h"
 #include "target/replica.h"
 
@@ -16,44 +18,55 @@ Task<Status> store_repaired_marks(Replica& replica, RequestHeader header,
       .get_status();
 }
 
-}  // namespace
-
-Task<> DataConnection::run_version_layer_request(RequestHeader header, Replica& replica, RunBuffer payload) {
-  const MemoryReservation reservation(*this, replica, size_t{kMaxDataBlockCount} * kBlockSize);
-  TargetDrive& drive = replica.get_drive();
+Task<> run_version_layer_request(AdmittedRequest request, RunBuffer payload) {
+  const RequestHeader& header = request.get_header();
+  const auto reservation = request.reserve_memory(size_t{kMaxDataBlockCount} * kBlockSize);
+  TargetDrive& drive = request.get_replica().get_drive();
   Result<RunBuffer> content = RunBuffer();
   Status status;
   if (header.opcode == Opcode::kRead) {
     content = co_await read_version_layer(drive.get_store(), header.range, header.read_mode);
     status = content.get_status();
   } else {
-    const auto check_access = [&] { return admit_request(shard_, peer_, header, &replica); };
+    const auto check_access = [&] { return request.check_admission(); };
     status = co_await write_version_layer(drive.get_store(), drive.get_budget(), check_access, header.range,
                                           std::move(payload));
   }
-  status = check_store_result(header, replica, status);
-  if (!status.is_ok()) co_return send_error(header, &replica, status);
-  send_reply(header, &replica, {.covered_block_count = content->covered_block_count}, to_span(content->runs),
-             content->data);
+  status = request.check_store_result(status);
+  if (!status.is_ok()) co_return request.send_error(status);
+  request.send_reply({.covered_block_count = content->covered_block_count}, to_span(content->runs),
+                     content->data);
 }
 
 // A repair can bring a lost mark to a syncing replica before its copy does.
-Task<> DataConnection::run_preserving_write(DataRequest request, Replica& replica) {
-  const RequestHeader& header = request.header;
-  const Buffer data(request.data);
-  request.data = data;
-  const MemoryReservation reservation(*this, replica, data.size() + size_t{kMaxDataBlockCount} * kBlockSize);
+Task<> run_preserving_write(AdmittedRequest request, RunList runs, Buffer data) {
+  const RequestHeader& header = request.get_header();
+  Replica& replica = request.get_replica();
+  const auto reservation = request.reserve_memory(data.size() + size_t{kMaxDataBlockCount} * kBlockSize);
   TargetDrive& drive = replica.get_drive();
-  const auto check_access = [&] { return admit_request(shard_, peer_, header, &replica); };
+  const auto check_access = [&] { return request.check_admission(); };
   std::vector holders{make_local_holder(drive.get_store(), drive.get_budget(), check_access)};
   const auto store_marks = std::bind_front(store_repaired_marks, std::ref(replica), header, check_access);
-  Status status = co_await preserve_versions(std::move(holders), 0, header.range.segment,
-                                             to_span(request.runs), store_marks);
-  status = check_store_result(header, replica, status);
+  Status status =
+      co_await preserve_versions(std::move(holders), 0, header.range.segment, to_span(runs), store_marks);
+  status = request.check_store_result(status);
   if (status.is_ok()) status = check_access();
   if (status.get_code() == ErrorCode::kRetry) status = ErrorCode::kNotReady;
-  if (!status.is_ok()) co_return send_error(header, &replica, status);
-  handle_write(request, replica);
+  if (!status.is_ok()) co_return request.send_error(status);
+  start_repair_write(request, {runs, data});
+}
+
+}  // namespace
+
+void execute_version_layer_request(AdmittedRequest& request, RequestPayload payload) {
+  request.get_connection().spawn_task(
+      run_version_layer_request(request, {payload.runs, Buffer(payload.data)}));
+}
+
+void execute_repair_write(AdmittedRequest& request, RequestPayload payload) {
+  if (!request.get_replica().must_preserve_versions() || std::ranges::none_of(payload.runs, is_lost))
+    return start_repair_write(request, payload);
+  request.get_connection().spawn_task(run_preserving_write(request, payload.runs, Buffer(payload.data)));
 }
 
 }  // namespace twinblock

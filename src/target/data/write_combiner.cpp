@@ -26,7 +26,7 @@ void WriteCombiner::Request::assign_role(Role role) {
   notification_.notify_one();
 }
 
-Task<WriteCombiner::Role> WriteCombiner::Request::wait_for_role() {
+Task<> WriteCombiner::Request::wait_for_role() {
   // Only the simulator's fault point waits without a leader, and so for a lazy settle message.
   co_await notification_.wait(environment_.get_time() +
                               (slot_.leader_token != Token{} ? kLeaderTimeout : 300ms));
@@ -34,7 +34,6 @@ Task<WriteCombiner::Role> WriteCombiner::Request::wait_for_role() {
     mark_coverage("t7_leader_timeout");
     release_slot(slot_);
   }
-  co_return role_;
 }
 
 WriteCombiner::Slot& WriteCombiner::get_slot(const BlockRange& block) {

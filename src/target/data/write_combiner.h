@@ -30,8 +30,9 @@ class WriteCombiner {
     // Precondition: the last call of add_token() was for `block` and returned kWaiting.
     Request(WriteCombiner& combiner, const BlockRange& block, Token token);
     ~Request() { assign_role(Role::kIndependent); }
-    // Never returns kWaiting.
-    Task<Role> wait_for_role();
+    Task<> wait_for_role();
+    // Not kWaiting after wait_for_role().
+    Role get_role() const { return role_; }
 
    private:
     friend class WriteCombiner;

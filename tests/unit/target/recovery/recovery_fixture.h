@@ -73,7 +73,7 @@ class RecoveryTest : public testing::Test, public ScriptedCluster {
   }
   std::string read_digest(int target_index) {
     RawRequest request = make_request(Opcode::kDigest, AttachmentId{}, 0, kMaxSegmentBlockCount);
-    request.header.digest_block_count = kMaxSegmentBlockCount;
+    request.header.argument = kMaxSegmentBlockCount;
     const RawReply reply = call(target_index, request);
     EXPECT_EQ(reply.header.code, ErrorCode::kOk);
     return reply.data.substr(0, sizeof(uint64_t));
