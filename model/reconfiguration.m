@@ -26,6 +26,7 @@ const
   E1_REVOCATION_AT_ACTIVATION: true;
   E2_COMPLETE_COPY: true;
   E5_SUSPECT: true;
+  E5_LOWER_WRITE: true;
   E5_AT_ACTIVATION: true;
   E5_RESET_PROGRESS: true;
   F1_REPAIR: true;
@@ -59,6 +60,7 @@ type
     version: Version;
     is_unsettled: boolean;
     is_suspect: boolean;
+    hidden_version: Version;  -- E5: what the drive keeps of a suspect block.
   end;
 
   Target: record
@@ -162,15 +164,18 @@ procedure apply_write(var block: Block; version: Version; is_unsettled: boolean)
 begin
   if block.is_suspect | version > block.version | !T2_VERSION_ORDER then
     block.version := version;
+    block.hidden_version := 0;
     block.is_unsettled := is_unsettled;
     block.is_suspect := false;
   end;
 end;
 
-procedure mark_suspect(var block: Block);
+procedure hide_block(var block: Block);
 begin
   if block.is_unsettled & E5_SUSPECT then
-    clear block;
+    block.hidden_version := block.version;
+    block.version := 0;
+    block.is_unsettled := false;
     block.is_suspect := true;
   end;
 end;
@@ -312,7 +317,10 @@ ruleset id: WriterId do alias writer: writers[id] do
 
     rule "replica applies a write"
       writer.phase = WRITER_WRITE & writer.round.waits_for[target] & admits_writer(target, id)
+      & (writer.version >= targets[target].block.hidden_version | !E5_LOWER_WRITE)
     ==> begin
+      assert targets[target].block.hidden_version != visible_version | writer.version >= visible_version
+        "G1: a resent write freed the acknowledged version";
       apply_write(targets[target].block, writer.version, true);
       writer.round.waits_for[target] := false;
       if is_complete(writer.round) then
@@ -525,7 +533,7 @@ ruleset id: TargetId do alias target: targets[id] do
   rule "replica installs" target.is_pending_incarnation & target.installed_epoch < pending.epoch ==> begin
     target.installed_epoch := pending.epoch;
     stop_serving(target);
-    if target.has_pending_join_epoch & !E5_AT_ACTIVATION then mark_suspect(target.block); end;
+    if target.has_pending_join_epoch & !E5_AT_ACTIVATION then hide_block(target.block); end;
   end;
 
   rule "replica activates"
@@ -537,7 +545,7 @@ ruleset id: TargetId do alias target: targets[id] do
     target.is_serving := true;
     target.rejects_fenced_writer := target.rejects_fenced_writer | activation_has_revocation;
     if target.has_new_join_epoch then
-      mark_suspect(target.block);
+      hide_block(target.block);
       if E5_RESET_PROGRESS then target.copy_state := COPY_IDLE; end;
       target.has_new_join_epoch := false;
     end;
@@ -550,12 +558,21 @@ ruleset id: TargetId do alias target: targets[id] do
     target.rejects_fenced_writer := false;
     target.is_active_incarnation := false;
     target.is_pending_incarnation := false;
+    -- E5: hiding is not durable.
+    if target.block.is_suspect then apply_write(target.block, target.block.hidden_version, true); end;
     -- T4: a settle is not durable.
     target.block.is_unsettled := target.block.version != 0;
   end;
 
   -- R1 for a syncing replica. For an in_sync one, this is the merge of E4, from any replica that has joined.
   ruleset source: TargetId do
+    rule "agent settles the hidden block"
+      target.block.is_suspect & active.roles[source] = IN_SYNC & admits(id, active.epoch) & admits(source, active.epoch)
+      & targets[source].block.version = target.block.hidden_version & !targets[source].block.is_unsettled
+    ==> begin
+      apply_write(target.block, targets[source].block.version, false);
+    end;
+
     rule "agent fetches the block"
       source != id & active.roles[id] != NONE & (active.roles[source] = IN_SYNC | active.roles[id] = IN_SYNC)
       & target.copy_state = COPY_IDLE

@@ -26,6 +26,7 @@ RunOptions get_search_options(const std::string& mark) {
       {"manager_command_joined", {.allowed_faults = {"fence", "manager_pause", "target_pause"}}},
       {"manager_map_repair", {.allowed_faults = {"map_page_rot", "target_crash"}, .destroys_data = true}},
       {"manager_unrecovered_volume", {.destroys_data = true}},
+      {"refused_write_disproved", {.allowed_faults = {"half_write_rejoin"}, .destroys_data = true}},
       {"retained_block_restored", {.allowed_faults = {"outage_rot"}, .destroys_data = true}},
       {"suspect_blocks_lost",
        {.allowed_faults = {"map_page_rot", "map_rot_and_rollback", "power_loss", "target_crash"},

@@ -124,6 +124,11 @@ const DriveImage& DamageLog::get_image(const Disk& disk) {
   return entry.image;
 }
 
+const DriveImage* DamageLog::find_image(const std::string& drive_uuid) {
+  const std::vector<AttachedDisk> disks = find_disks(drive_uuid);
+  return disks.size() == 1 ? &get_image(*disks.front().disk) : nullptr;
+}
+
 std::vector<DamageLog::AttachedDisk> DamageLog::find_disks(const std::string& drive_uuid) {
   std::vector<AttachedDisk> disks;
   for (const TargetNode& target : cluster_.targets) {

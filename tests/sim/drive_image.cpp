@@ -2,9 +2,23 @@
 
 #include "manager/metadata/history_id.h"
 #include "target/drive_records.h"
+#include "target/recovery/version_layers.h"
 
 namespace twinblock::sim {
 namespace {
+
+Task<std::map<Version, BlockRun>> read_stored_versions(BlockStore& store, BlockRange block,
+                                                       VersionKind kind) {
+  std::map<Version, BlockRun> runs;
+  RunBuffer content;
+  for (uint8_t rank = 0; rank < kVersionRankCount; ++rank) {
+    const Status status =
+        co_await store.read(to_version_layer(block, {kind, rank}), ReadMode::kData, content);
+    if (!status.is_ok() || content.runs.empty()) break;
+    if (is_intact(content.runs.front())) runs.emplace(content.runs.front().version, content.runs.front());
+  }
+  co_return runs;
+}
 
 // The store runs with every rule, no fault point and no coverage marks.
 class Inspection {
@@ -49,6 +63,7 @@ class Inspection {
                      records->highest_metadata_revision.number,
                      statistics.discarded_record_count,
                      manager::get_history_id(records->highest_metadata_revision.term_id),
+
                      statistics.has_found_watermark};
     for (const StoredReplica& replica : records->replicas)
       image.installed_epochs[GroupId{replica.report.group_id()}] = Epoch{replica.report.installed_epoch()};
@@ -61,6 +76,11 @@ class Inspection {
       if (run.has_flag(kRunTorn) && (co_await (*store)->read_previous_content(block, content)).is_ok() &&
           !content.runs.empty() && content.runs.front().has_flag(kRunSuspect))
         image.torn_suspect_blocks.insert(block);
+      if (run.has_flag(kRunLost)) {
+        DriveImage::LostBlock& lost_block = image.lost_blocks[block];
+        lost_block.preserved_runs = co_await read_stored_versions(**store, block, VersionKind::kPreserved);
+        lost_block.dropped_runs = co_await read_stored_versions(**store, block, VersionKind::kDropped);
+      }
     }
     co_return image;
   }

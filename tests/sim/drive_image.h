@@ -6,6 +6,12 @@ namespace twinblock::sim {
 
 // What a target would find if it opened a disk now.
 struct DriveImage {
+  // R12: the versions that the drive keeps beside a lost mark.
+  struct LostBlock {
+    std::map<Version, BlockRun> preserved_runs;
+    std::map<Version, BlockRun> dropped_runs;  // By a fence.
+  };
+
   bool can_open = false;
   uint64_t commit_sequence = 0;
   uint64_t metadata_revision = 0;
@@ -14,6 +20,7 @@ struct DriveImage {
   bool has_watermark = false;
   std::map<BlockRange, BlockRun> runs;       // By single block. A block whose state is unknown is absent.
   std::set<BlockRange> torn_suspect_blocks;  // Their torn version hides suspect previous content.
+  std::map<BlockRange, LostBlock> lost_blocks;
   std::map<GroupId, Epoch> installed_epochs;
   std::map<BlockRange, uint64_t> data_offsets;  // Of the blocks with intact data.
 

@@ -11,6 +11,7 @@
 
 namespace twinblock::sim {
 
+class DamageLog;
 class FaultInjector;
 class LossOracle;
 
@@ -21,6 +22,7 @@ struct RunComponents {
   std::deque<ClientMachine>& clients;
   FaultInjector& injector;
   LossOracle& oracle;
+  DamageLog& damage;
 };
 
 // One instance per run, constructed before the cluster has started. The methods are called in this order,

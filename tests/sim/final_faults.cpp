@@ -14,7 +14,7 @@ class FinalFaults final : public Extension {
       : context_(components.context), cluster_(components.cluster), clients_(components.clients) {}
 
   void finish_run() override {
-    if (!draw_boolean(random_, 0.1)) return;
+    if (!draw_boolean(random_, 0.1) || std::exchange(context_.has_final_fault, true)) return;
     for (ClientMachine& client : clients_) client.crash();
     if (context_.scenario.damage_scope == DamageScope::kAnyTarget) {
       restore_all_drives();

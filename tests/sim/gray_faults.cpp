@@ -80,8 +80,15 @@ class GrayFaults final : public Extension {
       disk->faults.extra_read_latency = 4 * get_slow_delay();
       run_.injector.schedule_end(2s, [disk] { disk->faults.extra_read_latency = {}; });
     }
+    const bool loses_drives =
+        run_.context.scenario.damage_scope == DamageScope::kAnyTarget && draw_boolean(random_);
+    if (loses_drives) fence_half_write(failing_target);
     wait_for_mark("manager_handover_complete", 2s);
-    fail_target(failing_target);
+    if (loses_drives) {
+      run_.injector.erase_target(failing_target);
+    } else {
+      fail_target(failing_target);
+    }
     run_.injector.focus_on_process(&failing_target.get_process());
     // The next fault may interrupt the salvage.
     if (draw_boolean(random_)) wait_for_mark("manager_automatic_salvage", 4s);
@@ -91,6 +98,17 @@ class GrayFaults final : public Extension {
   Duration draw_long_duration() { return 3s + draw_duration(random_, 1s, 10s); }
   Duration get_slow_delay() const {
     return std::clamp<Duration>(4 * run_.context.scenario.get_request_time(), 10ms, 200ms);
+  }
+
+  // Only the handover tells a salvage whether the fence has dropped a write that missed `mirror`.
+  void fence_half_write(const TargetNode& mirror) {
+    ClientMachine& writer = run_.injector.choose_client();
+    run_.injector.block_links({&writer.get_process()}, {&mirror.get_process()}, true, 1s);
+    writer.start_burst();
+    run_.context.simulation.run_for(2 * get_slow_delay());
+    run_.injector.stop_node(writer, true, {}, 2s);
+    run_.injector.spawn_admin_task(
+        run_.injector.fence_node(run_.context.scenario.volumes.front(), writer.get_name()));
   }
 
   // A paused or disconnected target keeps its old epoch, in which it could answer reads after the salvage.

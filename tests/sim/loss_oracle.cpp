@@ -151,6 +151,21 @@ bool LossOracle::may_have_undetected_damage(const pb::GroupRecord& record, const
   return std::ranges::count_if(record.replicas(), is_damaged_member) >= record.copy_count();
 }
 
+// No image shows the corruption of data that a checkpoint is still moving. The damage may then first appear
+// in the epoch that promotes `replica`, which has copied the version without data (R8).
+bool LossOracle::has_copied_damaged_drives(const pb::GroupRecord& record, const pb::Replica& replica) const {
+  const auto& records = damage_.get_committed_records().at(GroupId{record.group_id()});
+  const auto entry = records.lower_bound(Epoch{record.epoch()});
+  if (entry == records.begin()) return false;
+  const pb::GroupRecord& previous = std::prev(entry)->second;
+  const auto is_damaged_source = [&](const pb::Replica& source) {
+    return damage_.has_damage(source.drive_uuid()) && find_replica(record, source.drive_uuid()) != nullptr;
+  };
+  return previous.phase() == pb::GROUP_PHASE_SERVING &&
+         find_replica(previous, replica.drive_uuid()) != nullptr &&
+         std::ranges::all_of(previous.replicas() | std::views::filter(is_in_sync), is_damaged_source);
+}
+
 // A replica whose store would not open again counts as missing, but serves until its target stops.
 void LossOracle::record_blocks_corrupted_with_log(const pb::GroupRecord& record) {
   for (const BlockRange& block : damage_.list_blocks(GroupId{record.group_id()})) {
@@ -170,8 +185,11 @@ void LossOracle::inspect_group(const pb::GroupRecord& record) {
     entry->second = std::min(entry->second, context_.get_time_ns());
   }
   EpochStart& start = last_epoch_starts_[group_id];
-  if (start.epoch != record.epoch()) start = {record.epoch(), context_.get_elapsed_time().count()};
+  const bool is_new_epoch = start.epoch != record.epoch();
+  if (is_new_epoch) start = {record.epoch(), context_.get_elapsed_time().count()};
   rejoin_check_.inspect_record(record);
+  hidden_block_check_.inspect_record(record);
+  lost_version_check_.inspect_record(record);
   record_repaired_blocks(record);
   std::vector<const Disk*> disks;
   bool are_all_damaged = true;
@@ -179,7 +197,8 @@ void LossOracle::inspect_group(const pb::GroupRecord& record) {
   for (const pb::Replica& replica : record.replicas()) {
     if (!is_in_sync(replica) || is_missing(group_id, replica)) continue;
     const Disk* disk = find_disk(replica);
-    const bool is_damaged = damage_.has_damage(replica.drive_uuid());
+    const bool is_damaged = damage_.has_damage(replica.drive_uuid()) ||
+                            (is_new_epoch && has_copied_damaged_drives(record, replica));
     if (!is_damaged) {
       if (!may_have_omitted_blocks(group_id, replica)) return;
       has_faultless_drive = true;

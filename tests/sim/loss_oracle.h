@@ -1,6 +1,8 @@
 #pragma once
 
 #include "sim/damage_log.h"
+#include "sim/hidden_block_check.h"
+#include "sim/lost_version_check.h"
 #include "sim/rejoin_check.h"
 
 namespace twinblock::sim {
@@ -109,6 +111,7 @@ class LossOracle {
   bool is_overwritten(const BlockRange& block, Version version, const std::string& drive_uuid);
   void record_repaired_blocks(const pb::GroupRecord& record);
   bool may_have_undetected_damage(const pb::GroupRecord& record, const BlockRange& block, Version version);
+  bool has_copied_damaged_drives(const pb::GroupRecord& record, const pb::Replica& replica) const;
   void record_blocks_corrupted_with_log(const pb::GroupRecord& record);
   void inspect_group(const pb::GroupRecord& record);
 
@@ -117,6 +120,8 @@ class LossOracle {
   DamageLog& damage_;
   const Scenario& scenario_;
   RejoinCheck rejoin_check_{context_, damage_};
+  HiddenBlockCheck hidden_block_check_{context_, damage_};
+  LostVersionCheck lost_version_check_{context_, damage_};
   std::set<GroupId> lost_groups_;
   std::map<GroupId, std::set<std::string>> source_drive_uuids_;  // Of the SalvageSources of `lost_groups_`.
   std::set<GroupId> groups_without_history_;    // No replica can prove that a block was never written.

@@ -6,18 +6,13 @@
 
 namespace twinblock::sim {
 
-const DriveImage* RejoinCheck::find_image(const std::string& drive_uuid) {
-  const auto disks = damage_.find_disks(drive_uuid);
-  return disks.size() == 1 ? &damage_.get_image(*disks.front().disk) : nullptr;
-}
-
 RejoinCheck::Rejoin RejoinCheck::describe_rejoin(const pb::GroupRecord& record, const pb::Replica& replica) {
   Rejoin rejoin{replica.join_epoch(), record.replicas(*find_lock_owner(record)), {}};
   const GroupId group_id{record.group_id()};
   const std::string& source_uuid = rejoin.source.drive_uuid();
   if (!damage_.has_damage(source_uuid) || damage_.has_lost_commits(group_id, source_uuid)) return rejoin;
-  const DriveImage* image = find_image(replica.drive_uuid());
-  const DriveImage* source_image = find_image(source_uuid);
+  const DriveImage* image = damage_.find_image(replica.drive_uuid());
+  const DriveImage* source_image = damage_.find_image(source_uuid);
   if (image == nullptr || source_image == nullptr) return rejoin;
   for (const BlockRange& block : damage_.list_blocks(group_id)) {
     if (image->is_intact(block) && source_image->find_version(block) &&
@@ -26,7 +21,7 @@ RejoinCheck::Rejoin RejoinCheck::describe_rejoin(const pb::GroupRecord& record, 
   }
   // A crash can take the settled flag from the source. A version that any member has settled was mirrored.
   for (const pb::Replica& member : record.replicas()) {
-    const DriveImage* member_image = rejoin.pairs.empty() ? nullptr : find_image(member.drive_uuid());
+    const DriveImage* member_image = rejoin.pairs.empty() ? nullptr : damage_.find_image(member.drive_uuid());
     for (BlockPair& pair : rejoin.pairs) {
       if (member_image != nullptr && member_image->find_version(pair.block) == pair.damaged.version &&
           !member_image->runs.at(pair.block).has_flag(kRunUnsettled))
@@ -60,7 +55,7 @@ void RejoinCheck::check_rejoin(const pb::GroupRecord& record, const pb::Replica&
       damage_.has_damage(replica.drive_uuid()) || damage_.is_metadata_replaced())
     return;
   for (const BlockPair& pair : rejoin.pairs) {
-    const DriveImage* image = find_image(replica.drive_uuid());
+    const DriveImage* image = damage_.find_image(replica.drive_uuid());
     if (image == nullptr || !must_keep_block(replica, pair)) continue;
     context_.count_event("check.R8_rejoin");
     if (image->find_version(pair.block) != pair.damaged.version ||

@@ -25,7 +25,6 @@ class RejoinCheck {
     std::vector<BlockPair> pairs;
   };
 
-  const DriveImage* find_image(const std::string& drive_uuid);
   Rejoin describe_rejoin(const pb::GroupRecord& record, const pb::Replica& replica);
   bool must_keep_block(const pb::Replica& replica, const BlockPair& pair);
   void check_rejoin(const pb::GroupRecord& record, const pb::Replica& replica, const Rejoin& rejoin);

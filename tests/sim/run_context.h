@@ -65,6 +65,9 @@ class RunContext final : public SimulationHooks, public history::Recorder {
   // The two ends of the message that fired a trigger last, which later faults prefer.
   std::array<std::pair<const Process*, const Process*>, kTriggerCount> trigger_links{};
   bool are_faults_active = false;
+  // A run has at most one fault after its final reads. The damage log does not describe it.
+  bool has_final_fault = false;
+  std::set<std::pair<GroupId, Epoch>> completed_handovers;
   // Linux resends an NBD request after each timeout without limit. While IO can only time out, it therefore
   // sees a reply only if its own timeout exceeds that of the daemon.
   Duration min_nbd_request_timeout{};

@@ -113,7 +113,9 @@ void WireMonitor::observe_bytes(const Process& source, const Process& destinatio
     context_.report_violation(
         "G7", fmt::format("{} sent block data to {}", source.get_name(), destination.get_name()));
   }
-  while ((!source.get_name().starts_with("target") || is_tracing) && bytes.size() >= sizeof(uint32_t)) {
+  const bool should_parse =
+      !source.get_name().starts_with("target") || handover_successors_.contains(&source) || is_tracing;
+  while (should_parse && bytes.size() >= sizeof(uint32_t)) {
     const auto size_bytes = load_object<uint32_t>(bytes);
     bytes = bytes.subspan(sizeof(uint32_t));
     pb::ControlMessage message;
@@ -136,6 +138,9 @@ void WireMonitor::observe_control_message(const Process& destination, const pb::
   for (const pb::RepairRequest& repair : update.repairs())
     context_.fence_repair_epochs[{GroupId{repair.group_id()}, VolumeId{repair.volume_id()}}].insert(
         Epoch{repair.epoch()});
+  if (!update.handovers().empty()) handover_successors_.insert(&destination);
+  for (const pb::Handover& handover : message.target_update_result().completed_handovers())
+    context_.completed_handovers.emplace(GroupId{handover.group_id()}, Epoch{handover.epoch()});
   const uint32_t history_id = update.metadata_term_id() >> 32;
   if (history_id != 0) context_.target_history_ids[destination.get_name()] = history_id;
   if (!update.installs().empty()) audit_.observe_install(history_id);

@@ -20,6 +20,7 @@ class WireMonitor {
 
   RunContext& context_;
   WriteAudit& audit_;
+  std::set<const Process*> handover_successors_;  // The messages of other targets are not parsed.
   ResumeAudit resume_audit_{context_};
 };
 
