@@ -29,6 +29,10 @@ Keeping all versions and accepting all overwrites cannot both hold on a full dri
 - Repairs are exempt. Otherwise two mirrors could each fill the reserve with writes that the other lacks, and settle none.
 - A settle of a replaced version is now logged too. Without that, a replay lists every overwrite of a busy block.
 
+The wait alone passed the unit tests and 3,717 seeds, and failed on real processes: 24 concurrent overwrites of 1 MiB on a full 32 MiB drive got "no space".
+A settle travels with the next request, and a client whose writes all wait sends none for up to 500 ms. It now flushes after 5 ms if requests are outstanding.
+A paused connection can still hold settles behind writes, so the replicas also repair at once while a write waits. The timeout now counts from the last settle.
+
 `DriveTest.BusyConnectionDoesNotStarveAnother` wrote 64 MiB to a 64 MiB drive without a settle, and needed a larger drive.
 
 ## Received versions
@@ -47,6 +51,8 @@ The checkpoint takes the sets at its start. A later copy could contain a write w
 A rebuild from the mirror would not open a last copy. Waiting for a feature level would keep two writers, and leave the losses open during an upgrade.
 So a drive converts as it opens, and a target returns to an earlier release only by formatting. `FormatConversionTest` loads images that the store of each release has
 written, also of full drives, and applies four kinds of power loss at each write.
+
+The first version assumed that 4 KiB for the watermark are always available. Releases 1.0.0 and 7ba0b0d filled a tmpfs to its last page, and their drives did not open.
 
 ## An unreadable last record
 

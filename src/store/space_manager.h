@@ -41,6 +41,7 @@ class SpaceManager {
   // See StoreStatistics.
   bool is_file_system_full() const;
   bool is_awaiting_repairs() const { return state_.environment.get_time() < repair_deadline_; }
+  bool is_awaiting_settles() const { return state_.environment.get_time() - 1s < last_settle_wait_time_; }
 
  private:
   bool may_use_checkpoint_reserve(const SpaceRequest& request) const;
@@ -74,6 +75,7 @@ class SpaceManager {
   std::vector<SpaceRequest> blocked_requests_;  // They wait for the file to grow.
   TimePoint next_idle_checkpoint_time_;
   TimePoint settle_deadline_ = kNoDeadline;  // Kept until a settle, so that a failed wait is not repeated.
+  TimePoint last_settle_wait_time_ = TimePoint::min();
   TimePoint repair_deadline_ = TimePoint::min();
   uint32_t awaited_zone_count_ = 0;  // The retained zones when repair_deadline_ was set, or 0 after progress.
   int idle_period_count_ = 0;

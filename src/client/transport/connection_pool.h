@@ -56,12 +56,16 @@ class ConnectionPool {
   }
   void add_busy_connection(TargetConnection& connection) { busy_connections_.push_back(connection); }
   void add_settling_connection(TargetConnection& connection) { settling_connections_.push_back(connection); }
+  // On a full drive the outstanding writes may wait for the settles, so that no next request would carry
+  // them.
+  void schedule_settle_flush();
   // Returns whether a silent connection may be replaced now.
   bool claim_redial();
   void request_expiry_checks() { needs_expiry_checks_ = true; }
 
  private:
   void check_liveness();
+  void flush_settles_behind_calls();
   const TargetConnection* choose_trial_connection();
   Task<> run_trial(std::string target_name, std::string address);
 
@@ -82,6 +86,8 @@ class ConnectionPool {
   std::set<uint64_t> revoked_serials_;
   std::map<std::string, uint64_t> attempt_counts_;
   std::map<std::pair<std::string, std::string>, TargetConnection> connections_;
+  Callback settle_callback_{[this] { flush_settles_behind_calls(); }};
+  Timer settle_timer_{settle_callback_};
   TaskScope trial_task_{environment_};
 };
 

@@ -4,6 +4,8 @@ import errno
 import functools
 import subprocess
 
+import nbd
+
 from drive_support import link_blank_drive, move_to_small_file_system
 from frontend_support import connect_nbd, run_program
 from harness.known_issue import expect_defect, known_issue
@@ -11,10 +13,12 @@ from harness.machine import TWINBLOCK, wait_until
 from harness.media import erase_cluster
 from harness.releases import all_releases
 from recovery_support import (
+    BLOCK_SIZE,
     MIB,
     check_pattern,
     erase_metadata,
     get_error_number,
+    make_blocks,
     recover_with_all_targets,
     write_pattern,
 )
@@ -28,6 +32,23 @@ def test_discard_of_an_empty_thin_volume_fits(start_cluster):
     offsets = range(0, handle.get_size(), 2 * GIB)
     for offset in offsets:
         handle.trim(2 * GIB, offset)
+
+
+def test_full_drive_accepts_more_concurrent_overwrites_than_its_version_reserve(start_cluster):
+    cluster = start_cluster(targets=2, drive_size="32M", overcommit=4)
+    handle = connect_nbd(cluster.serve(cluster.create_volume("data", "64M")).get_uri())
+    assert get_error_number(lambda: write_pattern(handle, "old", 64 * MIB)) == errno.ENOSPC
+    blocks_per_write = MIB // BLOCK_SIZE
+    buffers = [
+        nbd.Buffer.from_bytearray(bytearray(make_blocks("new", index * blocks_per_write, blocks_per_write)))
+        for index in range(24)
+    ]
+    cookies = [handle.aio_pwrite(buffer, index * MIB) for index, buffer in enumerate(buffers)]
+    while handle.aio_in_flight() > 0:
+        handle.poll(-1)
+    assert all(map(handle.aio_command_completed, cookies))
+    check_pattern(handle, "new", 24 * MIB)
+    cluster.verify_volume("data")
 
 
 @known_issue("overwrites fail if the surviving targets lack the space for a second copy")
@@ -78,11 +99,7 @@ def test_full_target_rejoins_after_an_upgrade(stopped_cluster, exit_stack, relea
         write_one_mib = functools.partial(write_pattern, handle, "refused", MIB, offset_mib * MIB)
         assert get_error_number(write_one_mib) in (0, errno.ENOSPC)
     cluster.binary_path = TWINBLOCK
-    cluster.kill("manager-1")
-    cluster.start()
-    cluster.wait_until_healthy()
-    cluster.kill("target-1")
-    cluster.wait_until_removed("target-1", "data")
+    cluster.kill(*cluster.list_process_ids())
     cluster.start()
     cluster.run("cluster", "wait", timeout=5, check=False)
 
@@ -95,7 +112,7 @@ def test_full_target_rejoins_after_an_upgrade(stopped_cluster, exit_stack, relea
     has_rejoined = cluster.get_status()["health"] == "ok"
     run_program("mount", "-o", "remount,size=120M", mount_path)
     cluster.wait_until_healthy()
-    check_pattern(handle, "old", 8 * MIB)
+    check_pattern(connect_nbd(cluster.serve("data", preempt=True).get_uri()), "old", 8 * MIB)
     with expect_defect():
         assert has_rejoined
 

@@ -1,4 +1,5 @@
 // Opening converts the drives of earlier releases. tests/fixtures/drives/write_images.cpp has their content.
+#include "protocol/version_set.h"
 #include "unit/store/stored_images.h"
 
 namespace twinblock {
@@ -71,8 +72,9 @@ class FormatConversionTest : public testing::TestWithParam<std::string_view>, pu
 // Release 1.0.0 lists no torn blocks, and lets discards take the space that overwrites need.
 using LaterFormatConversionTest = FormatConversionTest;
 
-INSTANTIATE_TEST_SUITE_P(Releases, FormatConversionTest, testing::Values("1.0.0", "7ba0b0d", "1.1.0"));
-INSTANTIATE_TEST_SUITE_P(Releases, LaterFormatConversionTest, testing::Values("7ba0b0d", "1.1.0"));
+INSTANTIATE_TEST_SUITE_P(Releases, FormatConversionTest,
+                         testing::Values("1.0.0", "7ba0b0d", "1.1.0", "1.2.0"));
+INSTANTIATE_TEST_SUITE_P(Releases, LaterFormatConversionTest, testing::Values("7ba0b0d", "1.1.0", "1.2.0"));
 
 TEST_P(FormatConversionTest, KeepsTheCheckpointAndTheLogTail) {
   load_image(*this, GetParam(), "checkpoint");
@@ -81,6 +83,15 @@ TEST_P(FormatConversionTest, KeepsTheCheckpointAndTheLogTail) {
     EXPECT_TRUE(has_block(0, 12));
     EXPECT_EQ(list_versions(0), (std::vector<uint64_t>{12, 10}));
   });
+}
+
+TEST(StoredImage, Version3KeepsVersionListsAndReceivedVersions) {
+  StoreHarness harness(store::kMinDriveSize);
+  load_image(harness, "1.2.0", "version_lists");
+  ASSERT_TRUE(harness.open().is_ok());
+  EXPECT_EQ(harness.list_versions(5), (std::vector<uint64_t>{23, 22, 21, 10}));
+  for (const uint64_t token : {21, 22, 23})
+    EXPECT_TRUE(harness.store->get_received_versions(kSegment.group_id).contains({token, 2}));
 }
 
 TEST_P(LaterFormatConversionTest, KeepsATornBlock) {
@@ -108,14 +119,16 @@ TEST_P(FormatConversionTest, FullDriveKeepsAllBlocksAndAcceptsOverwrites) {
   }
 }
 
-TEST_P(FormatConversionTest, FullFileSystemNeedsOnlyThePageOfTheWatermark) {
+TEST_P(FormatConversionTest, DriveOnAFullFileSystemOpensAndStoresRecords) {
   load_image(*this, GetParam(), "full_file_system");
-  disk->faults.max_allocated_bytes =
-      disk->get_allocated_bytes() + (read_superblock().has_watermark() ? 0 : kBlockSize + 1);
+  disk->faults.max_allocated_bytes = disk->get_allocated_bytes();
   convert_through_power_losses([this] {
     const uint32_t count = get_filled_block_count();
     EXPECT_EQ(count_intact_blocks(0, count, [](uint32_t /*block*/) { return 10; }), count);
   });
+  for (int count = 0; count < 200; ++count)
+    ASSERT_TRUE(simulation.run_task(store->put_record("key", std::string(1000, 'x'))).is_ok());
+  EXPECT_TRUE(simulation.run_task(store->delete_segments(kSegment.group_id, {})).is_ok());
 }
 
 TEST_P(LaterFormatConversionTest, LeavesTheRepairReserveOfADriveThatIsFullOfDiscards) {
