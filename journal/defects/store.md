@@ -581,3 +581,16 @@ A drive changes to that format at feature level 2, because until then its target
 ### Cost and limits
 
 At least one more write unit for each commit. Releases 1.0.0 and 7ba0b0d refuse the drive.
+
+## Lost map pages were freed for space
+
+**Symptom.** With over 64 unreadable map pages, or on a full drive, their blocks stayed lost after the fault had ended.
+
+**Cause.** A checkpoint freed all such pages, so that a copy from a mirror would fit. The store cannot know whether a mirror has the blocks.
+
+**Fix.** The pages stay while one of their blocks is suspect or lost. Their replacements may use the reserves of repairs and of versions. New blocks therefore
+no longer take the space that the copy needs.
+
+**Tests.** `LostPages.FullDriveKeepsAllOfThemWhileWritesLackSpace` and `StoreSpace.NewBlocksLeaveTheSpaceOfALostPageToItsCopy`.
+
+**Limit.** Only a scan of all other pages finds those blocks, so they are freed together. If they exceed the reserves, or the file system is full, the copy waits for space.

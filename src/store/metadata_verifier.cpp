@@ -23,10 +23,12 @@ Task<> MetadataVerifier::verify_map_pages(BlockRange range) {
 }
 
 Task<Status> MetadataVerifier::restore_lost_pages(GroupId group_id) {
-  std::vector<LostLeaf> leaves = state_.list_lost_leaves(group_id);
-  leaves.resize(std::min(leaves.size(), LostPageList::kMaxLeafCount));
+  // Bounds the memory of the pages, and the search for them in a merge.
+  constexpr size_t kPagesPerCheckpoint = 256;
   bool has_readable_page = false;
-  for (const LostLeaf& lost : leaves) {
+  for (const LostLeaf& lost : state_.list_lost_leaves(group_id)) {
+    if (state_.map.get_lost_pages().readable_pages.size() >= kPagesPerCheckpoint)
+      TWINBLOCK_CO_RETURN_IF_ERROR(co_await space_.wait_for_checkpoint());
     MapPage page = co_await state_.pages.reread_page(lost.leaf);
     if (page.extents.empty()) continue;
     spdlog::warn("drive {}: the map page at offset {} is intact again", drive_.get_path(),

@@ -34,6 +34,8 @@ class SpaceBudget {
   // Data, and the metadata and replaced versions in excess of their reserves. An upper bound.
   uint64_t get_used_block_count() const;
   bool has_capacity(uint64_t added_block_count, WriteClass write_class) const;
+  // The same for the blocks of a lost map page, which may use the reserves of repairs and of versions.
+  bool has_replacement_capacity(uint64_t added_block_count) const;
   // Whether the version lists may keep this many more blocks: in the unused capacity, or in their reserve.
   bool has_version_capacity(uint64_t added_block_count) const;
   // Whether a discard of `block_count` blocks may add extents. They are never dropped, so without this limit

@@ -33,13 +33,10 @@ struct LostPageList {
 
   // A checkpoint saves the leaves as a record with this key.
   static constexpr std::string_view kRecordKey = "lost-pages/1";
-  static constexpr size_t kMaxLeafCount = 64;
 
   bool overlaps(const BlockRange& range) const;
 
   std::vector<LostLeaf> leaves;
-  // A write to one of their blocks did not fit, so the next checkpoint frees them all.
-  bool is_release_requested = false;
   std::vector<ReadablePage>
       readable_pages;  // The next checkpoint puts them in place of their suspect blocks.
 };

@@ -182,6 +182,40 @@ TEST_F(TransientFaultTest, BlocksOfALostPageSurviveSpaceReclaim) {
     EXPECT_TRUE(has_block(block, block == 50 ? 11 : 10)) << block;
 }
 
+TEST(LostPages, FullDriveKeepsAllOfThemWhileWritesLackSpace) {
+  StoreHarness harness(64 << 20);
+  uint32_t block_count = 0;
+  while (harness.try_write({block_count, 4, 10}).is_ok()) block_count += 4;
+  harness.simulation.run_for(5s);
+  const auto toggle_fault = [&] {
+    harness.stop();
+    int page_count = 0;
+    for (const uint64_t offset_bytes : harness.disk->list_written_pages()) {
+      store::MapEntry extent;
+      harness.disk->read_bytes(offset_bytes, std::as_writable_bytes(std::span(&extent, 1)));
+      if (extent.version != Version{10, 0} || extent.applied_epoch != 10 || extent.first_block > 10000)
+        continue;
+      harness.disk->flip_bit(offset_bytes + 100);
+      ++page_count;
+    }
+    EXPECT_GT(page_count, 80);
+    harness.restart();
+  };
+  toggle_fault();
+  ASSERT_EQ(harness.read(0, 10000, ReadMode::kMetadata).runs.at(0).flags, kRunSuspect);
+  uint32_t replaced_count = 0;
+  while (harness.try_write({replaced_count, 4, 11}, kSegment, WriteClass::kCatchUp).is_ok())
+    replaced_count += 4;
+  EXPECT_EQ(harness.try_write({block_count, 4, 11}).get_code(), ErrorCode::kNoSpace);
+  toggle_fault();
+  EXPECT_TRUE(harness.simulation.run_task(harness.store->put_record("key", "value")).is_ok());
+  ASSERT_TRUE(harness.simulation.run_task(harness.store->restore_lost_pages(kSegment.group_id)).is_ok());
+  for (uint32_t block = 0; block < block_count; ++block)
+    ASSERT_TRUE(harness.has_block(block, block < replaced_count ? 11 : 10)) << block;
+  for (uint32_t block = 0; block < block_count; block += 4)
+    ASSERT_TRUE(harness.try_write({block, 4, 12}).is_ok());
+}
+
 // The file system is full, and the map page of the first blocks is misread.
 class FullFileSystemPageTest : public TransientFaultTest {
  public:
@@ -218,10 +252,20 @@ TEST_F(FullFileSystemPageTest, BlocksReturnWhenTheFaultEnds) {
   for (uint32_t block = 0; block < kBlockCount; ++block) ASSERT_TRUE(has_block(block, 10)) << block;
 }
 
-TEST_F(FullFileSystemPageTest, CopyFromAMirrorTakesTheSpaceOfTheKeptBlocks) {
+TEST_F(FullFileSystemPageTest, CopyFromAMirrorWaitsForSpaceAndFreesNoKeptBlock) {
+  uint32_t block = 0;
+  const auto copy_blocks = [&] {
+    while (block < kBlockCount / 2 && try_write({block, 2, 10}, kSegment, WriteClass::kCatchUp).is_ok())
+      block += 2;
+  };
+  copy_blocks();
+  ASSERT_LT(block, kBlockCount / 2);
+  disk->faults.max_allocated_bytes = UINT64_MAX;
+  copy_blocks();
+  ASSERT_EQ(block, kBlockCount / 2);
   misread(0, 0);
-  for (uint32_t block = 0; block < kBlockCount / 2; block += 2)
-    ASSERT_TRUE(try_write({block, 2, 10}, kSegment, WriteClass::kCatchUp).is_ok()) << block;
+  ASSERT_TRUE(simulation.run_task(store->restore_lost_pages(kSegment.group_id)).is_ok());
+  for (block = 0; block < kBlockCount; ++block) ASSERT_TRUE(has_block(block, 10)) << block;
 }
 
 TEST_F(TransientFaultTest, LastCommitReturnsAfterAFaultThatOutlastsAStart) {

@@ -67,20 +67,32 @@ TEST_F(FullDriveMergeTest, UnacknowledgedTornWriteIsRolledBackWithoutSpace) {
 
 // Blocks that stayed suspect would be marked as lost. The manager does not know of the damage.
 TEST_F(FullDriveMergeTest, ProvenReplicaStoresTheVersionsOfOmittedSuspectBlocks) {
-  damage_first_map_page(0);
+  // The reserves hold the blocks of one page, so this damages two.
+  simulation.run_for(10s);
+  crash_target(0);
+  sim::Disk& disk = *targets[0]->disks[0];
+  for (const uint64_t offset_bytes : disk.list_written_pages()) {
+    store::MapEntry extent;
+    disk.read_bytes(offset_bytes, std::as_writable_bytes(std::span(&extent, 1)));
+    if (extent.version.get_token() == make_token(Epoch{1}, 1) && extent.first_block < store::kEntriesPerPage)
+      disk.flip_bit(offset_bytes + 100);
+  }
+  start_target(0);
   activate_epoch({{0}, {1}});
-  for (uint32_t block = 0; block < store::kEntriesPerPage; block += kMissingBlockCount)
+  for (uint32_t block = 0; block < 2 * store::kEntriesPerPage; block += kMissingBlockCount)
     write({1}, make_write(block, take_version(), 'u', kMissingBlockCount), false);
   EXPECT_EQ(read_block(0, 0), "not ready");
-  // Other writes take the space of the suspect blocks.
+  // Repairs of other blocks take part of the reserve that the suspect blocks need.
   activate_epoch({{1}, {0, record.epoch() + 1}});
   simulation.run_for(100ms);
-  for (uint32_t block = kFirstMissingBlock;
-       call(0, make_write(block, take_version(), 'b')).header.code == ErrorCode::kOk;)
-    ++block;
+  for (uint32_t block = kFirstMissingBlock;; ++block) {
+    RawRequest request = make_write(block, take_version(), 'b');
+    request.header.opcode = Opcode::kRepairWrite;
+    if (call(0, request).header.code != ErrorCode::kOk) break;
+  }
   merge_replicas({{0}, {1}});
-  EXPECT_EQ(read_block(0, kMissingBlockCount - 1), "torn");
-  EXPECT_EQ(read_block(1, kMissingBlockCount - 1), "u");
+  EXPECT_EQ(read_block(0, store::kEntriesPerPage - 1), "torn");
+  EXPECT_EQ(read_block(1, store::kEntriesPerPage - 1), "u");
 }
 
 TEST_F(FullDriveMergeTest, ProvenReplicaOmitsUnsettledBlocks) {
