@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/simulation_hooks.h"
-#include "frontend/export_session.h"
+#include "frontend/resend/export_session.h"
 
 namespace twinblock {
 namespace {
@@ -18,9 +18,8 @@ Export::Export(Environment& environment, std::unique_ptr<Attachment> attachment,
       attachment_(std::move(attachment)),
       instance_id_(instance_id),
       reported_size_bytes_(get_size_bytes()),
-      writes_(std::move(storage)),
-      gate_(environment, *attachment_) {
-  retain_matched_records();
+      gate_(environment, *attachment_),
+      resend_records_(environment, *attachment_, gate_, std::move(storage)) {
   attachment_->set_change_callback([this] { handle_attachment_change(); });
   handle_attachment_change();
 }
@@ -55,7 +54,7 @@ void Export::close() {
 
 void Export::stop_io(std::string_view cause) {
   status_ = Status(ErrorCode::kFenced, std::string(cause));
-  client_processes_.stop_polling();
+  resend_records_.get_client_processes().stop_polling();
   if (is_rule_enabled(ProtocolRule::kF4AbortOnFailure)) attachment_->abort_io();
 }
 
@@ -88,68 +87,6 @@ Task<Status> Export::refresh_volume_state(Duration timeout) {
 
 Task<Status> Export::confirm_attachment() {
   return state_query_.refresh_state(environment_.get_time() + kConfirmationTimeout);
-}
-
-uint8_t Export::get_foreign_flags(uint32_t attach_count) const {
-  const pb::VolumeState& volume = attachment_->get_volume_state();
-  const bool was_alone = volume.attachments_size() <= 1 && volume.total_attachment_count() <= 1 &&
-                         volume.attach_count() == attach_count;
-  // Only an exclusive attachment excludes other writers.
-  if (!is_shared() && !is_read_only()) return was_alone ? 0 : WriteRecord::kObserved;
-  return was_alone ? 0 : kConflictFlags;
-}
-
-bool Export::is_harmless(const WriteRecord& record) const {
-  return (record.flags & (WriteRecord::kInvisible | WriteRecord::kAborted)) == WriteRecord::kInvisible &&
-         record.access_generation >= attachment_->get_access_generation();
-}
-
-// A process can be paused for any time, and its records end with it.
-bool Export::can_expire(const WriteTable::Entry& entry) {
-  const WriteRecord& record = writes_.get_record(entry);
-  return is_harmless(record) ||
-         (record.has_resend_window != 0 && (entry.process_id == 0 || record.matches_any_data()));
-}
-
-void Export::limit_abandoned_writes() {
-  const auto is_matched = [](const WriteRecord& record) {
-    return (record.flags & WriteRecord::kMatched) != 0;
-  };
-  if (!writes_.has_abandoned_entries()) return;
-  // A resend can wait, also unread, for as long as another request is stalled.
-  if (matched_record_deadline_ &&
-      environment_.get_time() >=
-          std::max(*matched_record_deadline_, gate_.get_last_stall_time() + kMatchedRecordTimeout)) {
-    matched_record_deadline_.reset();
-    writes_.remove_abandoned_entries([&](const WriteTable::Entry& entry) {
-      return is_matched(writes_.get_record(entry)) && can_expire(entry);
-    });
-  }
-  if (writes_.get_abandoned_count() <= WriteTable::kEvictionCount ||
-      std::exchange(eviction_sequence_, writes_.get_abandon_sequence()) == writes_.get_abandon_sequence())
-    return;
-  client_processes_.remove_writes_of_exited_clients();
-  // The oldest first, and more than needed, so that the table is not scanned for each lost connection.
-  writes_.remove_abandoned_entries([&](const WriteTable::Entry& entry) {
-    const WriteRecord& record = writes_.get_record(entry);
-    return (record.was_delivered != 0 || (is_matched(record) && is_harmless(record))) &&
-           writes_.get_abandoned_count() > WriteTable::kEvictionCount / 8 * 7;
-  });
-  if (writes_.get_abandoned_count() > WriteTable::kMaxAbandonedCount)
-    fail(fmt::format("lost connections have left more than {} unconfirmed writes",
-                     WriteTable::kMaxAbandonedCount));
-}
-
-void Export::record_other_attachments() {
-  for (const WriteTable::Entry& entry : writes_.get_abandoned_entries()) {
-    WriteRecord& record = writes_.get_record(entry);
-    record.flags |= get_foreign_flags(record.attach_count);
-    record.attach_count = attachment_->get_volume_state().attach_count();
-    if ((record.flags & WriteRecord::kAnyData) == 0 && record.range != WriteRecord::kUnknownRange) continue;
-    if (record.access_generation < attachment_->get_access_generation())
-      record.flags |= WriteRecord::kAborted;
-    if ((record.flags & WriteRecord::kAborted) != 0) record.ends_with_export = 0;
-  }
 }
 
 Task<Status> Export::detach() {

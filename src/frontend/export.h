@@ -9,8 +9,7 @@
 #include "frontend/cancelled_requests.h"
 #include "frontend/held_requests.h"
 #include "frontend/operation_gate.h"
-#include "frontend/resend/client_process_watcher.h"
-#include "frontend/resend/write_table.h"
+#include "frontend/resend/resend_records.h"
 #include "frontend/volume_state_query.h"
 
 namespace twinblock {
@@ -23,8 +22,6 @@ constexpr uint32_t kMaxDiscardSectorCount = (2U << 30) / kSectorSize;
 // Reads and writes go through ExportRequest.
 class Export {
  public:
-  // How long a matched record waits for a client that is reconnecting. It is Linux's default ctrl_loss_tmo.
-  static constexpr Duration kMatchedRecordTimeout = 600s;
   // Longer than a manager failover, and shorter than the IO timeout.
   static constexpr Duration kConfirmationTimeout = 5s;
 
@@ -59,14 +56,9 @@ class Export {
   // The running requests and unsent replies of its connections.
   size_t& get_buffered_bytes() { return buffered_bytes_; }
   uint64_t get_successful_write_count() const { return successful_write_count_; }
-  // Whether its write records would fail the IO of each later export too. The next one then gets a new name.
-  bool has_blocking_records() const {
-    return has_refused_late_resend_ || writes_.get_abandoned_count() > WriteTable::kMaxAbandonedCount;
-  }
-  bool has_refused_late_resend() const { return has_refused_late_resend_; }
-  void mark_late_resend_refused() { has_refused_late_resend_ = true; }
   const OperationGate& get_gate() const { return gate_; }
-  WriteTable& get_write_table() { return writes_; }
+  WriteTable& get_write_table() { return resend_records_.get_table(); }
+  ResendRecords& get_resend_records() { return resend_records_; }
   CancelledRequests& get_cancelled_requests() { return cancelled_requests_; }
   HeldRequests& get_held_requests() { return held_requests_; }
 
@@ -94,30 +86,17 @@ class Export {
   Task<Status> refresh_volume_state(Duration timeout);
   // Succeeds if the manager states that nobody has fenced the attachment. It also works after close().
   Task<Status> confirm_attachment();
-  // Stores in the abandoned writes what the attachments so far may have done to them. The next export takes
-  // every attachment that it cannot account for as a writer. Precondition: confirm_attachment() succeeded.
-  void record_other_attachments();
   // Precondition: close() was called.
   Task<Status> detach();
 
  private:
   friend class ExportRequest;
   friend class ExportSession;
+  friend class ResendDetector;
 
   // Bounds the buffers and the block locks of the resends that compare their ranges concurrently.
   static constexpr size_t kMaxComparedBlockCount = 1024;
 
-  // Returns what other attachments may have done to a write that started at `attach_count`.
-  uint8_t get_foreign_flags(uint32_t attach_count) const;
-  void retain_matched_records() {
-    matched_record_deadline_ = environment_.get_time() + kMatchedRecordTimeout;
-  }
-  // Whether it fails no resend, unless a later reservation aborts it.
-  bool is_harmless(const WriteRecord& record) const;
-  // Whether matched_record_deadline_ applies to an abandoned write.
-  bool can_expire(const WriteTable::Entry& entry);
-  // Removes the expired records, and applies the limits of WriteTable.
-  void limit_abandoned_writes();
   void handle_attachment_change();
   void stop_io(std::string_view cause);
 
@@ -127,17 +106,13 @@ class Export {
   uint64_t reported_size_bytes_;
   uint32_t sector_size_bytes_ = kSectorSize;
   Status status_;
-  std::optional<TimePoint> matched_record_deadline_;  // Empty once it has passed.
-  uint64_t eviction_sequence_ = 0;  // WriteTable::get_abandon_sequence() at the last eviction.
   bool was_selected_as_default_ = false;
-  bool has_refused_late_resend_ = false;
   std::function<void()> failure_callback_;
   std::function<void()> resize_callback_;
   std::function<void()> device_loss_callback_;
   DefaultNameCallbacks default_name_callbacks_;
-  WriteTable writes_;
-  ClientProcessWatcher client_processes_{environment_, writes_};
   OperationGate gate_;
+  ResendRecords resend_records_;
   CancelledRequests cancelled_requests_{environment_, *attachment_};
   HeldRequests held_requests_{environment_, *attachment_};
   Semaphore comparison_permits_{environment_, kMaxComparedBlockCount};

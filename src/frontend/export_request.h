@@ -1,6 +1,6 @@
 #pragma once
 
-#include "frontend/export_session.h"
+#include "frontend/resend/resend_detector.h"
 
 namespace twinblock {
 
@@ -10,28 +10,30 @@ namespace twinblock {
 // Its owner must destroy its task before the client can see it fail in any other way than by its reply.
 class ExportRequest final : private WriteGuard {
  public:
-  static constexpr size_t kZeroChunkBytes = 1 << 20;
+  static constexpr size_t kZeroChunkBytes = ExportWrite::kZeroChunkBytes;
 
   // `tag` is the client's identifier for the command. `session` must outlive the request.
-  ExportRequest(ExportSession& session, uint64_t tag);
+  ExportRequest(ExportSession& session, uint64_t tag) : session_(session), detector_(session, tag) {}
   // For a command whose tag is unknown. It must get no reply.
-  explicit ExportRequest(ExportSession& session);
+  explicit ExportRequest(ExportSession& session) : session_(session), detector_(session) {}
   // Precondition: no operation of `other` is running.
   ExportRequest(ExportRequest&& other) = default;
   // Abandons the writes if record_reply() was not called.
-  ~ExportRequest() override;
+  ~ExportRequest() override = default;
 
   Export& get_export() const { return export_; }
   // For a command that arrived before the latest loss of write access. Its writes fail.
-  void abort_writes() { access_generation_.reset(); }
+  void abort_writes() { detector_.abort_writes(); }
   // For a command that has waited for a planned restart.
   void set_held_time(Duration held_time) { held_time_ = held_time; }
   // Call it when the reply is queued for the client.
-  void record_reply();
+  void record_reply() { detector_.record_reply(); }
   // For a write that this session will not start, so that an abort also covers its resend.
-  void record_held_write(WriteRecord::Kind kind, const ByteRange& range);
+  void record_held_write(WriteRecord::Kind kind, const ByteRange& range) {
+    detector_.record_held_write(kind, range);
+  }
   // The same if its range is unknown. After an abort, every write of `kind` in a resend window then fails.
-  void record_unparsed_write(WriteRecord::Kind kind);
+  void record_unparsed_write(WriteRecord::Kind kind) { detector_.record_unparsed_write(kind); }
 
   // As in Attachment, except that an empty range is allowed. A write that may be a resend, and cannot be
   // applied again, fails with kIoError.
@@ -45,27 +47,12 @@ class ExportRequest final : private WriteGuard {
   Task<Status> compare_and_write(uint64_t offset_bytes, ByteSpan expected, ByteSpan data);
 
  private:
-  struct Write {
-    WriteRecord::Kind kind;
-    ByteRange range;
-    ByteSpan data;
-    ByteSpan expected;
-    bool allocates_zeroes = false;
-    uint32_t checksum = 0;  // Of `range`.
-
-    // Precondition: `range` contains `part`.
-    uint32_t compute_checksum(const ByteRange& part) const;
-    // `position` is relative to `range`. Precondition: size_bytes <= kZeroChunkBytes.
-    ByteSpan get_content(uint64_t position, size_t size_bytes) const;
-  };
-
+  using Write = ExportWrite;
   struct Comparison;
   struct Differences;
 
   bool approve_transmission() override;
-  void mark_unsent_writes();
   Status check_write(const ByteRange& range) const;
-  void record_unstarted_write(const Write& write, uint8_t flags);
   Status admit_write(const Write& write);
   Task<Status> execute_write(Write write);
   Task<Status> execute_delayed_write(Write write, OperationGate::Operation& operation, bool is_resend);
@@ -74,10 +61,9 @@ class ExportRequest final : private WriteGuard {
   Duration get_used_time(const ByteRange& range, const CancelledRequests::Attempt& attempt) const;
   Task<Status> limit_duration(Task<Status> task, Duration elapsed);
   Status complete_operation(CancelledRequests::Attempt& attempt, Status status) const;
-  Task<uint8_t> query_other_attachments(const Write& write);
   Task<Status> execute_resend(const Write& write, OperationGate::Operation& operation);
   Task<Status> apply_write(const Write& write);
-  Task<Status> write_zero_chunks(ByteRange range);
+  Task<Status> write_zero_chunks(Write write);
   Task<Semaphore::Permit> acquire_comparison_permit(const Write& write) const;
   Task<> compare_block(const Write& write, Comparison& block);
   Task<Status> compare_content(const Write& write);
@@ -91,35 +77,11 @@ class ExportRequest final : private WriteGuard {
   Task<Status> discard_blocks_if_alone(ByteRange range, const WriteTable::Entry& entry);
   Task<Status> write_differences(const Write& write, const Differences& differences);
 
-  void close_lost_sessions(const Write& write) const;
-  // Whether this request could be the resend of `original` outside a resend window.
-  bool may_resend_late(const WriteTable::Entry* original) const;
-  // Whether it could be that resend although an equal write has arrived before.
-  bool may_be_overtaken_resend(const WriteTable::Entry& original) const;
-  WriteTable::Entries find_originals(const Write& write) const;
-  void mark_originals_matched(const WriteTable::Entries& originals, const ByteRange& range) const;
-  bool is_visible(const WriteTable::Entry* original) const;
-  bool was_aborted(const WriteTable::Entry* original) const;
-  uint8_t get_flags(const WriteTable::Entry& original) const;
-  Result<WriteTable::Entry*> add_record(const Write& write, uint8_t flags);
-  Result<WriteTable::Entry*> record_write_start(const Write& write, uint8_t flags,
-                                                const WriteTable::Entries& sorted_originals);
-  bool arrived_without_access() const;
-  void record_write_end(WriteTable::Entry& entry, const OperationGate::Operation& operation,
-                        const Status& status);
-  void record_read(const ByteRange& range, const OperationGate::Operation& operation);
-  WriteTable::Entries find_overlapping_writes(const ByteRange& range) const;
-
   ExportSession& session_;
-  Export& export_;
-  uint64_t tag_ = 0;
+  Export& export_ = session_.get_export();
+  ResendDetector detector_;
   Duration held_time_{};
-  bool is_parsed_ = false;
-  std::optional<uint32_t> access_generation_;
-  bool arrived_in_resend_window_ = false;
-  bool may_have_written_ = false;  // This request, or one that it repeats.
   bool has_large_comparison_ = false;
-  WriteTable::EntryList writes_;
 };
 
 }  // namespace twinblock

@@ -94,7 +94,7 @@ class VolatileWriteRecordStorage final : public WriteRecordStorage {
   std::vector<WriteRecord> records_;
 };
 
-// Allocates and indexes the WriteRecords of one export. The rules are in export_request.cpp.
+// Allocates and indexes the WriteRecords of one export. The rules are in resend_detector.h.
 class WriteTable {
   template <int kTag>
   using Hook = boost::intrusive::set_base_hook<boost::intrusive::tag<std::integral_constant<int, kTag>>,

@@ -91,7 +91,7 @@ TEST_F(NbdTest, AbortCoversTheResendOfAnIncompleteWrite) {
       const bool is_aborted = abort_time != Abort::kNever;
       EXPECT_EQ(run(client->write(kBlockSize, block)), is_aborted ? nbd::kNotPermitted : nbd::kSuccess);
       EXPECT_EQ(is_volume_zero(), is_aborted);
-      if (sent_bytes < sizeof(nbd::Request)) simulation.run_for(Export::kMatchedRecordTimeout);
+      if (sent_bytes < sizeof(nbd::Request)) simulation.run_for(ResendRecords::kMatchedRecordTimeout);
       EXPECT_EQ(run(client->write(0, block)), nbd::kSuccess);
     }
   }

@@ -1,4 +1,4 @@
-// The steps of a resend (F5) that depend on the stored data. The rules are in export_request.cpp.
+// The IO of a resend (F5). ResendDetector has the rules.
 #include "base/simulation_hooks.h"
 #include "frontend/export_request.h"
 #include "frontend/task_errors.h"
@@ -52,6 +52,33 @@ struct ExportRequest::Comparison {
   Status status;
 };
 
+Task<Status> ExportRequest::execute_resend(const Write& write, Operation& operation) {
+  bool knows_attachments = false;
+  if (const std::optional<Duration> timeout = detector_.get_attachment_query_timeout(write))
+    knows_attachments = (co_await export_.refresh_volume_state(*timeout)).is_ok();
+  TWINBLOCK_CO_RETURN_IF_ERROR(admit_write(write));
+  const Result<Resend> resend = detector_.begin_resend(write, knows_attachments);
+  if (!resend.is_ok()) co_return resend.get_status();
+  Status status;
+  switch (resend->action) {
+    case ResendAction::kApply:
+      status = co_await apply_write(write);
+      break;
+    case ResendAction::kCompareAndApply:
+      status = co_await apply_shared_resend(write, operation, *resend->entry);
+      break;
+    case ResendAction::kConfirmEqualContent:
+      status = co_await confirm_equal_content(write, operation, nullptr);
+      break;
+    case ResendAction::kAbort:
+      status = ErrorCode::kReservationConflict;
+      break;
+    case ResendAction::kRefuse:
+      status = ErrorCode::kMiscompare;
+  }
+  co_return detector_.end_resend(write, *resend, operation, std::move(status));
+}
+
 Task<> ExportRequest::compare_block(const Write& write, Comparison& block) {
   const WriteOptions options{.guard = this,
                              .allocates_zeroes = write.allocates_zeroes,
@@ -100,8 +127,8 @@ Task<Status> ExportRequest::rewrite_equal_content(const Write& write, Difference
       if (differences == nullptr || block.status.get_code() != ErrorCode::kMiscompare ||
           differences->mixed_count >= kMaxMixedBlockCount)
         co_return block.status;
-      const bool is_mixed = (get_flags(differences->entry) & WriteRecord::kOverwritten) != 0 &&
-                            has_equal_sector(block.current, block.content);
+      const bool is_mixed =
+          detector_.may_be_overwritten(differences->entry) && has_equal_sector(block.current, block.content);
       differences->add_block(block.range, is_mixed ? ByteSpan(block.current) : ByteSpan());
     }
   }
@@ -161,7 +188,7 @@ Task<Status> ExportRequest::discard_blocks_if_alone(ByteRange range, const Write
       if (ticket == 0) ticket = query.request_state();
       const std::optional<Status> status = query.get_status(ticket);
       if (status && !status->is_ok()) mark_coverage("f5_attachment_assumed");
-      has_conflict |= status && (!status->is_ok() || request.get_flags(entry) == kConflictFlags);
+      has_conflict |= status && (!status->is_ok() || request.detector_.has_conflict(entry));
       return status.has_value();
     }
     bool approve_transmission() override { return !has_conflict && request.approve_transmission(); }
@@ -198,7 +225,7 @@ Task<Status> ExportRequest::compare_and_apply_resend(const Write& write, Operati
     mark_coverage("f5_attachment_assumed");
     co_return ErrorCode::kMiscompare;
   }
-  if (get_flags(entry) == kConflictFlags) co_return ErrorCode::kMiscompare;
+  if (detector_.has_conflict(entry)) co_return ErrorCode::kMiscompare;
   const Status status = co_await write_differences(write, differences);
   // It has not replaced what other writes stored in the confirmed blocks meanwhile.
   if (has_left_gate) operation.leave_gate();

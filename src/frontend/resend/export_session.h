@@ -48,6 +48,7 @@ class ExportSession : public AutoUnlinkHook {
   ~ExportSession() { abandon_writes(); }
 
   Export& get_export() const { return *export_; }
+  WriteRecord::Protocol get_protocol() const { return protocol_; }
   uint32_t get_queue_depth() const { return queue_depth_; }
   Transport& get_transport() const { return transport_; }
   // Returns whether a reservation has aborted the node's writes since the last call. The caller must then
@@ -82,7 +83,7 @@ class ExportSession : public AutoUnlinkHook {
   void restore_state(const pb::SessionState& state);
 
  private:
-  friend class ExportRequest;
+  friend class ResendDetector;
 
   struct Reply {
     uint64_t tag = 0;
@@ -121,6 +122,7 @@ class ExportSession : public AutoUnlinkHook {
   void run_scheduled_poll();
 
   std::shared_ptr<Export> export_;
+  WriteTable& writes_ = export_->get_write_table();
   Transport& transport_;
   WriteRecord::Protocol protocol_;
   uint32_t queue_depth_;
@@ -136,7 +138,7 @@ class ExportSession : public AutoUnlinkHook {
   Duration remaining_resend_time_ = kNewSessionResendTime;
   uint32_t remaining_resend_count_ = queue_depth_ + 1;
   TimePoint last_command_time_ = export_->environment_.get_time();  // Updated only within the window.
-  uint64_t abandon_sequence_ = export_->writes_.get_abandon_sequence();
+  uint64_t abandon_sequence_ = writes_.get_abandon_sequence();
   // Also set once an NBD client has reused a cookie, because it then confirms its own replies.
   bool ignores_delivery_ = false;
   std::optional<PeerKind> peer_kind_;  // Empty if the transport is no socket of the kernel.

@@ -1,4 +1,4 @@
-#include "frontend/export_session.h"
+#include "frontend/resend/export_session.h"
 
 #include "base/simulation_hooks.h"
 
@@ -34,17 +34,17 @@ void ExportSession::record_disconnect() {
   if (!peer_kind_ || !is_nbdkit(*peer_kind_)) return confirm_all_replies();
   // With no fault, a client's reads of its own writes must not fail the next client.
   for (const WriteTable::Entry& entry : answered_writes_) {
-    if (entry.is_observed_only_by_session)
-      export_->writes_.get_record(entry).flags &= ~WriteRecord::kObserved;
+    if (entry.is_observed_only_by_session) writes_.get_record(entry).flags &= ~WriteRecord::kObserved;
   }
 }
 
 void ExportSession::set_peer_process(const PeerProcess& process) {
   peer_process_ = process;
   set_peer_kind(process.get_kind());
-  if (process_id_ != 0) export_->writes_.clear_process(*this);
+  if (process_id_ != 0) writes_.clear_process(*this);
   release_process();
-  if (ends_with_process(process.get_kind()) && export_->client_processes_.add_session(process.get_id()))
+  if (ends_with_process(process.get_kind()) &&
+      export_->get_resend_records().get_client_processes().add_session(process.get_id()))
     process_id_ = process.get_id();
   update_answered_writes();
 }
@@ -52,8 +52,8 @@ void ExportSession::set_peer_process(const PeerProcess& process) {
 // For the writes that the session has from the previous process.
 void ExportSession::update_answered_writes() {
   for (WriteTable::Entry& entry : answered_writes_) {
-    export_->writes_.set_process(entry, process_id_);
-    if (has_resend_window()) export_->writes_.get_record(entry).has_resend_window = 1;
+    writes_.set_process(entry, process_id_);
+    if (has_resend_window()) writes_.get_record(entry).has_resend_window = 1;
   }
   schedule_poll();
 }
@@ -65,7 +65,8 @@ void ExportSession::update_peer_kind() {
 }
 
 void ExportSession::release_process() {
-  if (process_id_ != 0) export_->client_processes_.remove_session(std::exchange(process_id_, 0));
+  if (process_id_ != 0)
+    export_->get_resend_records().get_client_processes().remove_session(std::exchange(process_id_, 0));
 }
 
 bool ExportSession::may_have_interrupted_client(bool has_disconnected) const {
@@ -81,7 +82,7 @@ ExportSession::Reply& ExportSession::get_last_reply(uint64_t tag) {
 }
 
 bool ExportSession::has_new_abandoned_writes() const {
-  return may_resend_on_other_session() && abandon_sequence_ != export_->writes_.get_abandon_sequence();
+  return may_resend_on_other_session() && abandon_sequence_ != writes_.get_abandon_sequence();
 }
 
 bool ExportSession::may_be_resending() const {
@@ -91,7 +92,7 @@ bool ExportSession::may_be_resending() const {
 void ExportSession::advance_resend_window() {
   if (!may_be_resending()) return;
   if (has_new_abandoned_writes()) {
-    abandon_sequence_ = export_->writes_.get_abandon_sequence();
+    abandon_sequence_ = writes_.get_abandon_sequence();
     remaining_resend_time_ = kOpenSessionResendTime;
     remaining_resend_count_ = queue_depth_ + 1;
   }
@@ -120,7 +121,7 @@ void ExportSession::record_reply(uint64_t tag, WriteTable::EntryList& writes) {
     // Its task was cancelled at the deadline.
     if (entry.end_sequence == WriteTable::kNever) entry.end_sequence = export_->gate_.advance_sequence();
     // All discards of a range are equal, so a record of one that outlived a crash would fail a later one.
-    has_unpolled_discard_ |= export_->writes_.get_record(entry).kind == WriteRecord::Kind::kZeroes;
+    has_unpolled_discard_ |= writes_.get_record(entry).kind == WriteRecord::Kind::kZeroes;
   }
   if (!writes.empty()) schedule_poll();
   answered_writes_.splice(answered_writes_.end(), writes);
@@ -138,7 +139,7 @@ void ExportSession::record_reply_ends() {
 
 void ExportSession::confirm_replies(uint64_t last_reply_number) {
   while (!answered_writes_.empty() && answered_writes_.front().reply_number <= last_reply_number) {
-    export_->writes_.remove_entry(answered_writes_.front());
+    writes_.remove_entry(answered_writes_.front());
   }
 }
 
@@ -150,18 +151,17 @@ bool ExportSession::is_delivery_evidence() const {
 
 void ExportSession::poll_delivery() {
   if (!is_delivery_evidence()) return;
-  for (WriteTable::Entry* entry : list_delivered_writes()) export_->writes_.remove_entry(*entry);
+  for (WriteTable::Entry* entry : list_delivered_writes()) writes_.remove_entry(*entry);
 }
 
 void ExportSession::poll_final_delivery() {
   poll_delivery();
   if (may_be_relay()) return;
   for (WriteTable::Entry* entry : list_delivered_writes()) {
-    WriteRecord& record = export_->writes_.get_record(*entry);
+    WriteRecord& record = writes_.get_record(*entry);
     record.was_delivered = record.has_resend_window = 1;
     // An aborted write would fail the next equal one, whose record would fail the one after that.
-    if (trusts_delivery() && (record.flags & WriteRecord::kAborted) != 0)
-      export_->writes_.remove_entry(*entry);
+    if (trusts_delivery() && (record.flags & WriteRecord::kAborted) != 0) writes_.remove_entry(*entry);
   }
 }
 
@@ -193,7 +193,7 @@ void ExportSession::run_scheduled_poll() {
 
 void ExportSession::abandon_writes() {
   answered_writes_.splice(answered_writes_.end(), held_writes_);
-  while (!answered_writes_.empty()) export_->writes_.abandon_entry(answered_writes_.front());
+  while (!answered_writes_.empty()) writes_.abandon_entry(answered_writes_.front());
   release_process();
 }
 
@@ -219,14 +219,14 @@ void ExportSession::restore_state(const pb::SessionState& state) {
   if (may_resend_on_other_session()) remaining_resend_time_ = kOpenSessionResendTime;
   ++reply_count_;
   for (const uint32_t index : state.write_indexes()) {
-    WriteTable::Entry* entry = export_->writes_.adopt_entry(index);
+    WriteTable::Entry* entry = writes_.adopt_entry(index);
     if (entry == nullptr) continue;
     entry->session = this;
     entry->is_observed_only_by_session = std::ranges::count(state.session_observed_indexes(), index) > 0;
     entry->client_id = client_id_;
     entry->reply_number = reply_count_;
     answered_writes_.push_back(*entry);
-    if (may_resend_on_other_session()) export_->writes_.index_content(*entry);
+    if (may_resend_on_other_session()) writes_.index_content(*entry);
   }
   update_answered_writes();
 }

@@ -1,0 +1,34 @@
+#include "frontend/export_write.h"
+
+#include <isa-l/crc64.h>
+
+#include <bit>
+
+namespace twinblock {
+namespace {
+
+ByteSpan get_zeros(size_t size_bytes) {
+  static const std::vector<std::byte> kZeros(ExportWrite::kZeroChunkBytes);
+  return std::span(kZeros).first(size_bytes);
+}
+
+// Not CRC32C: that has one value for all blocks that end with their own CRC32C, as some of ext4's do.
+uint32_t hash_bytes(ByteSpan bytes) {
+  return static_cast<uint32_t>(
+      crc64_jones_norm(0, reinterpret_cast<const unsigned char*>(bytes.data()), bytes.size()));
+}
+
+}  // namespace
+
+uint32_t ExportWrite::compute_checksum(const ByteRange& part) const {
+  if (data.empty()) return allocates_zeroes ? WriteRecord::kAllocatedZeroes : WriteRecord::kDiscardedZeroes;
+  const uint32_t data_checksum =
+      hash_bytes(data.subspan(part.offset_bytes - range.offset_bytes, part.size_bytes));
+  return expected.empty() ? data_checksum : data_checksum ^ std::rotl(hash_bytes(expected), 1);
+}
+
+ByteSpan ExportWrite::get_content(uint64_t position, size_t size_bytes) const {
+  return data.empty() ? get_zeros(size_bytes) : data.subspan(position, size_bytes);
+}
+
+}  // namespace twinblock

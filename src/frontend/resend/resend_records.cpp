@@ -1,0 +1,70 @@
+#include "frontend/resend/resend_records.h"
+
+namespace twinblock {
+
+ResendRecords::ResendRecords(Environment& environment, const Attachment& attachment,
+                             const OperationGate& gate, std::unique_ptr<WriteRecordStorage> storage)
+    : environment_(environment), attachment_(attachment), gate_(gate), writes_(std::move(storage)) {
+  retain_matched_records();
+}
+
+uint8_t ResendRecords::get_foreign_flags(uint32_t attach_count) const {
+  const pb::VolumeState& volume = attachment_.get_volume_state();
+  const bool was_alone = volume.attachments_size() <= 1 && volume.total_attachment_count() <= 1 &&
+                         volume.attach_count() == attach_count;
+  // Only an exclusive attachment excludes other writers.
+  if (attachment_.get_mode() == pb::ATTACHMENT_MODE_EXCLUSIVE) return was_alone ? 0 : WriteRecord::kObserved;
+  return was_alone ? 0 : kConflictFlags;
+}
+
+bool ResendRecords::is_harmless(const WriteRecord& record) const {
+  return (record.flags & (WriteRecord::kInvisible | WriteRecord::kAborted)) == WriteRecord::kInvisible &&
+         record.access_generation >= attachment_.get_access_generation();
+}
+
+// A process can be paused for any time, and its records end with it.
+bool ResendRecords::can_expire(const WriteTable::Entry& entry) {
+  const WriteRecord& record = writes_.get_record(entry);
+  return is_harmless(record) ||
+         (record.has_resend_window != 0 && (entry.process_id == 0 || record.matches_any_data()));
+}
+
+bool ResendRecords::limit_abandoned_writes() {
+  const auto is_matched = [](const WriteRecord& record) {
+    return (record.flags & WriteRecord::kMatched) != 0;
+  };
+  if (!writes_.has_abandoned_entries()) return true;
+  // A resend can wait, also unread, for as long as another request is stalled.
+  if (matched_record_deadline_ &&
+      environment_.get_time() >=
+          std::max(*matched_record_deadline_, gate_.get_last_stall_time() + kMatchedRecordTimeout)) {
+    matched_record_deadline_.reset();
+    writes_.remove_abandoned_entries([&](const WriteTable::Entry& entry) {
+      return is_matched(writes_.get_record(entry)) && can_expire(entry);
+    });
+  }
+  if (writes_.get_abandoned_count() <= WriteTable::kEvictionCount ||
+      std::exchange(eviction_sequence_, writes_.get_abandon_sequence()) == writes_.get_abandon_sequence())
+    return true;
+  client_processes_.remove_writes_of_exited_clients();
+  // The oldest first, and more than needed, so that the table is not scanned for each lost connection.
+  writes_.remove_abandoned_entries([&](const WriteTable::Entry& entry) {
+    const WriteRecord& record = writes_.get_record(entry);
+    return (record.was_delivered != 0 || (is_matched(record) && is_harmless(record))) &&
+           writes_.get_abandoned_count() > WriteTable::kEvictionCount / 8 * 7;
+  });
+  return !is_overfull();
+}
+
+void ResendRecords::record_other_attachments() {
+  for (const WriteTable::Entry& entry : writes_.get_abandoned_entries()) {
+    WriteRecord& record = writes_.get_record(entry);
+    record.flags |= get_foreign_flags(record.attach_count);
+    record.attach_count = attachment_.get_volume_state().attach_count();
+    if ((record.flags & WriteRecord::kAnyData) == 0 && record.range != WriteRecord::kUnknownRange) continue;
+    if (record.access_generation < attachment_.get_access_generation()) record.flags |= WriteRecord::kAborted;
+    if ((record.flags & WriteRecord::kAborted) != 0) record.ends_with_export = 0;
+  }
+}
+
+}  // namespace twinblock

@@ -1,0 +1,57 @@
+#pragma once
+
+#include "client/io/attachment.h"
+#include "frontend/operation_gate.h"
+#include "frontend/resend/client_process_watcher.h"
+#include "frontend/resend/write_table.h"
+
+namespace twinblock {
+
+// The write records of one export, and how long those of lost connections stay. ResendDetector applies them.
+class ResendRecords {
+ public:
+  // How long a matched record waits for a client that is reconnecting. It is Linux's default ctrl_loss_tmo.
+  static constexpr Duration kMatchedRecordTimeout = 600s;
+
+  ResendRecords(Environment& environment, const Attachment& attachment, const OperationGate& gate,
+                std::unique_ptr<WriteRecordStorage> storage);
+
+  WriteTable& get_table() { return writes_; }
+  ClientProcessWatcher& get_client_processes() { return client_processes_; }
+  // Whether they would fail the IO of each later export too. The next one then gets a new name.
+  bool has_blocking_records() const { return has_refused_late_resend_ || is_overfull(); }
+  bool has_refused_late_resend() const { return has_refused_late_resend_; }
+  void mark_late_resend_refused() { has_refused_late_resend_ = true; }
+
+  // Returns what other attachments may have done to a write that started at `attach_count`.
+  uint8_t get_foreign_flags(uint32_t attach_count) const;
+  // Stores in the abandoned writes what the attachments so far may have done to them. The next export takes
+  // every attachment that it cannot account for as a writer. Precondition: Export::confirm_attachment()
+  // succeeded.
+  void record_other_attachments();
+
+  void retain_matched_records() {
+    matched_record_deadline_ = environment_.get_time() + kMatchedRecordTimeout;
+  }
+  bool is_retaining_matched_records() const { return matched_record_deadline_.has_value(); }
+  // Whether kMatchedRecordTimeout applies to an abandoned write.
+  bool can_expire(const WriteTable::Entry& entry);
+  // Removes the expired records, and applies the limits of WriteTable. Returns false if the export must fail.
+  bool limit_abandoned_writes();
+
+ private:
+  bool is_overfull() const { return writes_.get_abandoned_count() > WriteTable::kMaxAbandonedCount; }
+  // Whether it fails no resend, unless a later reservation aborts it.
+  bool is_harmless(const WriteRecord& record) const;
+
+  Environment& environment_;
+  const Attachment& attachment_;
+  const OperationGate& gate_;
+  WriteTable writes_;
+  ClientProcessWatcher client_processes_{environment_, writes_};
+  std::optional<TimePoint> matched_record_deadline_;  // Empty once it has passed.
+  uint64_t eviction_sequence_ = 0;  // WriteTable::get_abandon_sequence() at the last eviction.
+  bool has_refused_late_resend_ = false;
+};
+
+}  // namespace twinblock
