@@ -34,6 +34,7 @@ restore of an image. A new export name does not help, because the old client sel
 | Finding | Fix |
 |---|---|
 | QEMU gets a reset, socat or nbdkit keeps the half-open connection, and the resend replaces newer data. Release 1.1.0 has this bug. | A relay's connection counts as lost for each one that opened after its last request. |
+| By reading: one request that the relay delays until after the reconnect defeats that rule. | Each record applies to the relayed connections that opened after it, whatever follows on its own. |
 | The prototype's `--nbd-peers relay` trusted nbdkit's `NBD_CMD_DISC`, and returned wrong data. | nbdkit is recognized under that option too. |
 | The prototype classified after the handshake, so a peer's exit raced the inspection and a test was flaky. | The last reply of the handshake waits for the result. |
 | The prototype compared only equal ranges with a half-open connection, but Linux merges requests. | It compares contained ranges. |

@@ -104,7 +104,6 @@ void ExportSession::advance_resend_window() {
 
 // A client reuses a tag only after it has received the reply with that tag.
 void ExportSession::record_command(uint64_t tag) {
-  session_count_at_last_command_ = export_->opened_session_count_;
   advance_resend_window();
   if (const Reply& reply = get_last_reply(tag); reply.tag == tag && reply.number != 0) {
     ignores_delivery_ |= protocol_ == WriteRecord::Protocol::kNbd && !trusts_delivery();
@@ -222,6 +221,7 @@ void ExportSession::restore_state(const pb::SessionState& state) {
     WriteTable::Entry* entry = writes_.adopt_entry(index);
     if (entry == nullptr) continue;
     entry->session = this;
+    entry->opened_session_count = session_number_;  // Sessions resume in the order of their connects.
     entry->is_observed_only_by_session = std::ranges::count(state.session_observed_indexes(), index) > 0;
     entry->client_id = client_id_;
     entry->reply_number = reply_count_;

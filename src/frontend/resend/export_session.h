@@ -104,9 +104,10 @@ class ExportSession : public AutoUnlinkHook {
   void update_answered_writes();
   void release_process();
   bool may_resend_on_other_session() const;
-  // Whether `other` may be the half-open connection of a relay, whose client has reconnected as this session.
-  bool may_replace(const ExportSession& other) const {
-    return may_be_relay() && other.may_be_relay() && other.session_count_at_last_command_ < session_number_;
+  // Whether `write` may be on the half-open connection of a relay, whose client has reconnected as this
+  // session. A later command on that connection proves nothing, because the relay may have delayed it.
+  bool may_follow_half_open(const WriteTable::Entry& write) const {
+    return may_be_relay() && write.session->may_be_relay() && write.opened_session_count < session_number_;
   }
   // Whether the latest command can be a resend that an equal write has overtaken.
   bool may_be_resending() const;
@@ -130,7 +131,6 @@ class ExportSession : public AutoUnlinkHook {
   uint32_t access_generation_;
   bool was_preempted_ = export_->attachment_->is_preempted();
   uint64_t session_number_ = ++export_->opened_session_count_;
-  uint64_t session_count_at_last_command_ = 0;
   uint64_t reply_count_ = 0;
   WriteTable::EntryList answered_writes_;  // In the order of their replies.
   WriteTable::EntryList held_writes_;  // Their commands have arrived, and this session will not start them.

@@ -234,7 +234,7 @@ WriteTable::Entries ResendDetector::find_originals(const ExportWrite& write) con
   WriteTable::Entries candidates = table_.find_abandoned_entries(write.range);
   if (session_.may_be_relay()) {
     for (Entry* entry : table_.find_session_entries(write.range)) {
-      if (session_.may_replace(*entry->session)) candidates.push_back(entry);
+      if (session_.may_follow_half_open(*entry)) candidates.push_back(entry);
     }
   }
   WriteTable::Entries originals;
@@ -354,6 +354,7 @@ Result<Entry*> ResendDetector::add_record(const ExportWrite& write, uint8_t flag
                         .access_generation = access_generation_.value_or(0)});
   if (entry.is_ok()) {
     (*entry)->session = &session_;
+    (*entry)->opened_session_count = opened_session_count_;
     (*entry)->client_id = session_.client_id_;
     table_.set_process(**entry, session_.process_id_);
     writes_.push_back(**entry);

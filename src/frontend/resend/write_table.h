@@ -116,7 +116,8 @@ class WriteTable {
     uint32_t index = 0;
     ByteRange range;
     uint32_t checksum = 0;
-    ExportSession* session = nullptr;  // Null once abandoned.
+    ExportSession* session = nullptr;   // Null once abandoned.
+    uint64_t opened_session_count = 0;  // Of the export, when the command arrived.
     uint32_t client_id = 0;
     bool is_observed_only_by_session = false;
     int process_id = 0;                 // Of the client, if nobody can resend the write after its exit.
