@@ -10,7 +10,14 @@ from drive_support import list_drive_states, read_bytes
 from harness.machine import wait_until
 from harness.media import attach_loop_device, erase_cluster
 from operations_support import assert_refused, edit_config
-from recovery_support import MIB, check_volume, copy_sparse_file, fill_volume
+from recovery_support import (
+    MIB,
+    check_volume,
+    copy_sparse_file,
+    erase_metadata,
+    fill_volume,
+    recover_with_all_targets,
+)
 
 TARGET = "target-1"
 
@@ -169,6 +176,26 @@ def test_drive_moves_to_another_host_without_an_operator(start_cluster, exit_sta
     wait_for_second_state(cluster, "up")
     assert ("has the lease of" in cluster.read_log("target-2")) == (evidence != "clean stop")
     check_volume(cluster, "data", MIB)
+
+
+def test_released_lease_lets_a_moved_drive_join_a_metadata_recovery(start_cluster):
+    cluster = start_cluster(targets=3, drive_size="256M")
+    fill_volume(cluster, cluster.create_volume("data", "16M"), MIB)
+    cluster.kill(*cluster.list_process_ids("target"))
+    paths = [cluster.get_drive_path(target_id) for target_id in (TARGET, "target-2")]
+    temporary_path = paths[0].rename(cluster.work_directory / "drive")
+    paths[1].rename(paths[0])
+    temporary_path.rename(paths[1])
+    hide_host_locks(cluster)
+    cluster.run("drive", "release-lease", *paths, config=cluster.directory / TARGET / "config.toml")
+    erase_metadata(cluster)
+    cluster.start()
+    recover_with_all_targets(cluster)
+    wait_until(
+        lambda: list_drive_states(cluster, TARGET) == list_drive_states(cluster, "target-2") == ["up"],
+        "the moved drives",
+    )
+    assert "has the lease of" not in cluster.read_log(TARGET)
 
 
 def test_rebooted_target_takes_its_own_lease_without_a_manager(start_cluster):
