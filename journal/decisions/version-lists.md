@@ -21,6 +21,9 @@ A rejoin therefore hides blocks, in memory only. Every restart rejoins anyway, a
 The cost is that a map page has no unsettled flag. Whether a replaced version was settled is therefore only a hint, and a write during a checkpoint
 can keep one version too many until its settle.
 
+Run 203 of the property test found a gap: a merge listed the zeros of a map page only under an extent of one block, so it missed them if a longer discard
+had replaced the write above them.
+
 ## Space
 
 Keeping all versions and accepting all overwrites cannot both hold on a full drive. The overwrite now waits.

@@ -1228,7 +1228,7 @@ because a commit there would change the sequence that witnesses compare.
 ### Cost and limits
 
 Up to 1/8 of the log reserve. A fault in both copies of the last record's entries still leaves an unknown tail, and the start erases that record
-(`KnownIssueOfTransientFaults.LastCommitReturnsAfterAFaultInBothCopiesOfItsEntries`).
+(since [fixed](../decisions/version-lists.md#an-unreadable-last-record)).
 
 One attempt refused to open while the watermark was above the readable log, which destroys nothing. But a permanent fault of those two sectors then lost the
 whole drive instead of one commit, and eight store tests failed. Keeping the record aside while the log continues in another zone was not tried.

@@ -498,7 +498,7 @@ takes either, and then writes a checkpoint. The scrub verifies both.
 
 The checkpoint doubles, by about 0.01% of the data. The copies are neighbours, so a larger unreadable area can still hit both.
 A new drive's first record precedes the change of format, which therefore repeats its records and moves the start of the log
-(`FormatUpgrade.CopiesTheFirstRecordOfAnEmptyDrive`).
+(`FormatConversionTest.FirstRecordOfAnEmptyDriveGetsASecondCopy`).
 
 ## The upgrade of a full drive stalls in a blocked rebuild
 
@@ -532,7 +532,7 @@ For the leaves of map pages, they come out of the log reserve. The check for fre
 
 ### Tests
 
-`FormatUpgrade.LeavesTheRepairReserveOfADriveThatIsFullOfDiscards`.
+`LaterFormatConversionTest.LeavesTheRepairReserveOfADriveThatIsFullOfDiscards`.
 
 ### Cost and limits
 

@@ -41,7 +41,10 @@ bool VersionList::try_insert_merged(const HashedEntry& extent, VersionCounts& co
   const uint32_t block = extent.get_first_block();
   erase_versions(edit_versions(block, block + 1), counts,
                  [](const ReplacedVersion& version) { return version.state == VersionState::kReserved; });
-  if (is_obsolete(extent)) return false;
+  const auto is_same_zero = [&](const ReplacedVersion& version) {
+    return !extent.has_data() && version.is_readable() && version.extent.version == extent.version;
+  };
+  if (is_obsolete(extent) || std::ranges::any_of(find_versions(block, block + 1), is_same_zero)) return false;
   insert({extent, VersionState::kReferenced, is_lowest(extent)}, counts);
   return true;
 }

@@ -54,6 +54,16 @@ TEST_F(VersionListTest, KeepsDataAndZerosFromTheLastSettledVersionOn) {
   EXPECT_EQ(list_versions(0), Versions{5});
 }
 
+TEST_F(VersionListTest, KeepsMergedZerosUnderAWriteThatADiscardReplaces) {
+  write({0, 8, 1, kRunZero});
+  reuse_free_space();
+  for (const uint32_t block : {1, 5}) write({block, 1, 2, kRunUnsettled});
+  write({0, 3, 3, kRunUnsettled | kRunZero});
+  write({4, 8, 3, kRunUnsettled | kRunZero});
+  reuse_free_space();
+  for (const uint32_t block : {1, 5}) EXPECT_EQ(list_versions(block), (Versions{3, 2, 1}));
+}
+
 TEST_F(VersionListTest, ListsANeverWrittenBlockAsSettledUntilALostMark) {
   write({0, 1, 1, kRunUnsettled});
   write({0, 1, 2, kRunUnsettled});
