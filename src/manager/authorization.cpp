@@ -1,6 +1,7 @@
 #include "manager/authorization.h"
 
 #include "base/quoted_text.h"
+#include "manager/commands/command_table.h"
 #include "protocol/control_channel.h"
 
 namespace twinblock::manager {
@@ -13,11 +14,6 @@ Status check_permission(bool is_allowed, const PeerIdentity& peer, std::string_v
 }
 
 }  // namespace
-
-bool is_query(const pb::AdminRequest& request) {
-  return request.has_get_status() || request.has_list_volumes() || request.has_show_volume() ||
-         request.has_list_nodes() || request.has_list_busiest() || request.has_show_credential_use();
-}
 
 Status authorize_admin_request(const PeerIdentity& peer, const pb::AdminRequest& request) {
   const pb::ChangeTarget& change = request.change_target();

@@ -6,9 +6,6 @@
 
 namespace twinblock::manager {
 
-// Whether the request changes nothing.
-bool is_query(const pb::AdminRequest& request);
-
 // Both fail with kPermissionDenied. The ownership of attachments is checked where they are looked up.
 Status authorize_admin_request(const PeerIdentity& peer, const pb::AdminRequest& request);
 Status authorize_message(const PeerIdentity& peer, const pb::ControlMessage& message);
