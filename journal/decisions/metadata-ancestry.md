@@ -36,6 +36,8 @@ with two other prototypes, without a fault that forks a group. One of the eight 
 | An unused install made any record with its number an ancestor | Review | The fork lists before it must match too. |
 | Each new term blocked attachments again for replicas that an operator had given up | Review | The group record lists them. |
 | After `--set-aside`, a volume of the other history read as zeros, that history's attachments kept writing, and copies skipped the blocks of its resize | Review | Such a volume is unknown, diverged replicas stop serving, the attachments are fenced, and groups that only that history uses are kept whole. |
+| A group was accepted on an image, and its mirror returned with later writes of the same epoch. Its record was an ancestor. | A tester, which is a model | An `in_sync` replica that missed the branch after a recovery has diverged. `confirm-drives` starts no branch yet: every late target after a power loss would diverge, until the replicas' blocks can be compared. |
+| A forced recovery on the rejected history alone trusted it. Set-aside replicas acknowledged writes just after the command. An HTTP retry undid a later choice. | The same tester | The target list marks the diverged epochs. The command is refused while those replicas serve an attachment, and the drives store its key. |
 | A new voter got only the last 512 of 8,192 keys | Review | It gets all: at most 64 KiB for each target and term. |
 
 The first guess for the seed was the drive clone that preceded the install. The registrations in the trace showed that the clone had no part in it.

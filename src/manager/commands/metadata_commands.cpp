@@ -88,6 +88,9 @@ Task<Result<pb::AdminReply>> recover_if_unverified(const LeaderComponents& leade
     co_await sleep_for(leader.state.environment, kRequestTimeout);
   }
   TWINBLOCK_CO_RETURN_IF_ERROR(leader.quorum.check_verification());
+  if (!request.recover_metadata().set_aside().empty())
+    co_return Status(ErrorCode::kNotFound,
+                     "--set-aside changes nothing, because no connected target has a diverged replica");
   pb::AdminReply reply;
   reply.set_message(
       fmt::format("the metadata is current, with {} volumes: none of the {} connected target shards "

@@ -12,7 +12,7 @@ from metadata_support import (
     wait_for_status_text,
     write_block,
 )
-from operations_support import assert_refused
+from operations_support import ApiClient, assert_refused
 from recovery_support import MIB, check_volume, erase_metadata, fill_volume, make_block
 
 
@@ -69,10 +69,12 @@ def test_operator_serves_either_history_and_deletes_the_other(fork):
     fork.continue_on_outdated_targets()
     fork.return_current_targets()
     assert_refused(cluster.run("cluster", "recover-metadata", check=False), "two histories")
-    server = cluster.serve("data")
-    fork.set_aside(fork.outdated_ids)
-    assert cluster.show_volume("data")["attachments"] == []
+    server = cluster.serve("data", node="writer")
+    result = cluster.run("cluster", "recover-metadata", set_aside=",".join(fork.outdated_ids), check=False)
+    assert_refused(result, "node writer uses volume data")
+    cluster.run("volume", "fence", "data", node="writer")
     server.kill()
+    fork.set_aside(fork.outdated_ids)
     assert read_block(cluster) == make_block("current", 0)
     fork.set_aside(fork.current_ids)
     assert read_block(cluster) == make_block("outdated", 0)
@@ -112,3 +114,32 @@ def test_missed_resize_and_volume_survive_a_second_resize_and_a_drain(fork):
     fork.set_aside(fork.outdated_ids)
     check_volume(cluster, "data", MIB, offset_bytes=6 * MIB)
     check_volume(cluster, "missed", MIB)
+
+
+def test_forced_recovery_on_the_rejected_history_waits_for_an_operator(fork):
+    cluster = fork.cluster
+    fork.continue_on_outdated_targets()
+    fork.return_current_targets()
+    fork.set_aside(fork.current_ids)
+    kill_simultaneously(cluster, "manager-1", *fork.outdated_ids)
+    erase_metadata(cluster)
+    cluster.start(only="manager-1")
+    wait_for_running_targets(cluster, 2)
+    result = cluster.run("cluster", "recover-metadata", allow_missing_targets=True)
+    assert "may be outdated: data" in result.stdout
+    wait_for_problem(cluster, wait_cause="incomplete_recovery")
+
+
+def test_http_retry_does_not_undo_a_later_choice_of_a_history(fork):
+    cluster = fork.cluster
+    fork.continue_on_outdated_targets()
+    fork.return_current_targets()
+    api = ApiClient(cluster, cluster.directory / "administrator.pem")
+    api.headers["Idempotency-Key"] = "choice"
+    request = ("POST", "/v1/recover-metadata", {"set_aside": fork.current_ids})
+    assert api.send_request(*request)[0] == 200
+    cluster.wait_until_healthy()
+    fork.set_aside(fork.outdated_ids)
+    assert api.send_request(*request)[0] == 504
+    cluster.wait_until_healthy()
+    assert read_block(cluster) == make_block("current", 0)
