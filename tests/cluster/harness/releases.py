@@ -30,9 +30,3 @@ PREVIOUS_TWINBLOCK = RELEASE_DIRECTORIES["1.1.0"] / "twinblock"
 needs_previous_release = pytest.mark.skipif(
     not PREVIOUS_TWINBLOCK.exists(), reason="needs scripts/build-previous-release"
 )
-
-# The only release from which a running cluster can upgrade.
-PREVIOUS_TWINBLOCK = RELEASE_DIRECTORIES["1.1.0"] / "twinblock"
-needs_previous_release = pytest.mark.skipif(
-    not PREVIOUS_TWINBLOCK.exists(), reason="needs scripts/build-previous-release"
-)

@@ -11,7 +11,7 @@ from frontend_support import connect_nbd, run_program
 from harness.known_issue import expect_defect, known_issue
 from harness.machine import TWINBLOCK, wait_until
 from harness.media import erase_cluster
-from harness.releases import all_releases
+from harness.releases import PREVIOUS_TWINBLOCK, all_releases
 from recovery_support import (
     BLOCK_SIZE,
     MIB,
@@ -99,7 +99,15 @@ def test_full_target_rejoins_after_an_upgrade(stopped_cluster, exit_stack, relea
         write_one_mib = functools.partial(write_pattern, handle, "refused", MIB, offset_mib * MIB)
         assert get_error_number(write_one_mib) in (0, errno.ENOSPC)
     cluster.binary_path = TWINBLOCK
-    cluster.kill(*cluster.list_process_ids())
+    is_live_upgrade = release_directory == PREVIOUS_TWINBLOCK.parent
+    if is_live_upgrade:
+        cluster.kill("manager-1")
+        cluster.start()
+        cluster.wait_until_healthy()
+        cluster.kill("target-1")
+        cluster.wait_until_removed("target-1", "data")
+    else:
+        cluster.kill(*cluster.list_process_ids())
     cluster.start()
     cluster.run("cluster", "wait", timeout=5, check=False)
 
@@ -112,7 +120,9 @@ def test_full_target_rejoins_after_an_upgrade(stopped_cluster, exit_stack, relea
     has_rejoined = cluster.get_status()["health"] == "ok"
     run_program("mount", "-o", "remount,size=120M", mount_path)
     cluster.wait_until_healthy()
-    check_pattern(connect_nbd(cluster.serve("data", preempt=True).get_uri()), "old", 8 * MIB)
+    if not is_live_upgrade:
+        handle = connect_nbd(cluster.serve("data", preempt=True).get_uri())
+    check_pattern(handle, "old", 8 * MIB)
     with expect_defect():
         assert has_rejoined
 

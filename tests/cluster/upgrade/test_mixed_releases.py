@@ -61,6 +61,18 @@ def test_previous_leader_gets_no_command_that_it_would_execute_destructively(sto
     assert_refused(stopped_cluster.run(*command, check=False), "upgrade the managers before this command")
 
 
+def test_resent_option_is_not_ignored_by_a_previous_leader(stopped_cluster):
+    cluster = stopped_cluster
+    start_previous_release(cluster, managers=3, targets=2)
+    cluster.kill("manager-2", "manager-3")
+    restart_processes(cluster, TWINBLOCK, "manager-1")
+    cluster.wait_until_healthy()
+    restart_processes(cluster, PREVIOUS_TWINBLOCK, "manager-2", "manager-3")
+    wait_until(lambda: cluster.get_leader() == "manager-1", "the upgraded leader")
+    cluster.network.cut([cluster.get_host("manager-1")], ["127.2.0.0/16"])
+    assert_refused(cluster.run("volume", "update", "data", sector_size=4096, check=False), "release 1.1.0")
+
+
 def test_cluster_stop_seals_the_targets_of_the_previous_release(stopped_cluster):
     cluster = stopped_cluster
     start_previous_release(cluster, targets=2)
