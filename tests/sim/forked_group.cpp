@@ -51,15 +51,10 @@ class ForkedGroup final : public Extension {
     simulation_.run_for(3s);
     check_histories();
     if (context_.violation || is_volume_deleted_) return;
+    if (!needs_recovery() && draw_boolean(random_, 0.3)) return delete_diverged_replicas();
     for (TargetNode* target : diverged_.targets) target->start();
     simulation_.run_for(5s);
-    const bool needs_recovery =
-        is_metadata_erased_ || cluster_.wait_for_status(requests_metadata_recovery, 0s).is_ok();
-    if (needs_recovery || draw_boolean(random_)) {
-      set_aside_history(!needs_recovery || draw_boolean(random_));
-    } else {
-      delete_diverged_replicas();
-    }
+    set_aside_history(!needs_recovery() || draw_boolean(random_));
   }
 
  private:
@@ -108,6 +103,10 @@ class ForkedGroup final : public Extension {
                       generation, served_.acknowledged_generation));
     }
     return {};
+  }
+
+  bool needs_recovery() {
+    return is_metadata_erased_ || cluster_.wait_for_status(requests_metadata_recovery, 0s).is_ok();
   }
 
   bool has_unknown_group(const TargetNode& target) const {
@@ -303,6 +302,10 @@ class ForkedGroup final : public Extension {
   void delete_diverged_replicas() {
     pb::AdminRequest request;
     request.mutable_delete_diverged_replicas();
+    for (const TargetNode* target : diverged_.targets) {
+      if (!target->is_running())
+        std::erase_if(diverged_.copies, [&](const auto& copy) { return has_disk(*target, copy.first); });
+    }
     const auto has_any_copy = [this] {
       return std::ranges::any_of(diverged_.copies, std::bind_front(&ForkedGroup::has_copy, this));
     };

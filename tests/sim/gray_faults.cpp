@@ -73,16 +73,17 @@ class GrayFaults final : public Extension {
     });
     if (members.size() < 2) return;
     if (draw_boolean(random_)) std::ranges::reverse(members);
+    TargetNode& failing_target = *members.back();
+    const bool loses_drives =
+        run_.context.scenario.damage_scope == DamageScope::kAnyTarget && draw_boolean(random_);
+    const ClientMachine* writer = loses_drives ? hold_half_write(*members.front(), failing_target) : nullptr;
     impair_link(*members.front(), {.delay = get_slow_delay()}, 5s);
     if (!wait_for_mark("manager_slow_drive", 5s)) return;
-    TargetNode& failing_target = *members.back();
     for (const std::shared_ptr<Disk>& disk : failing_target.disks) {
       disk->faults.extra_read_latency = 4 * get_slow_delay();
       run_.injector.schedule_end(2s, [disk] { disk->faults.extra_read_latency = {}; });
     }
-    const bool loses_drives =
-        run_.context.scenario.damage_scope == DamageScope::kAnyTarget && draw_boolean(random_);
-    if (loses_drives) fence_half_write(failing_target);
+    if (writer != nullptr) deliver_and_fence_write(*writer);
     wait_for_mark("manager_handover_complete", 2s);
     if (loses_drives) {
       run_.injector.erase_target(failing_target);
@@ -100,15 +101,28 @@ class GrayFaults final : public Extension {
     return std::clamp<Duration>(4 * run_.context.scenario.get_request_time(), 10ms, 200ms);
   }
 
-  // Only the handover tells a salvage whether the fence has dropped a write that missed `mirror`.
-  void fence_half_write(const TargetNode& mirror) {
+  // Keeps a write to `holder` in the network, which never reaches `mirror`. Returns its writer, or null.
+  const ClientMachine* hold_half_write(const TargetNode& holder, const TargetNode& mirror) {
+    constexpr Duration kDuration = 6s;  // Until after the eviction.
     ClientMachine& writer = run_.injector.choose_client();
-    run_.injector.block_links({&writer.get_process()}, {&mirror.get_process()}, true, 1s);
     writer.start_burst();
+    if (!run_.injector.wait_for_request(Trigger::kWrite, writer,
+                                        4 * run_.context.scenario.get_request_time()))
+      return nullptr;
+    run_.context.simulation.get_fabric().stall_connections(writer.get_process(), holder.get_process(),
+                                                           kDuration);
+    run_.injector.block_links({&writer.get_process()}, {&mirror.get_process()}, true, kDuration);
+    run_.injector.pause_node(writer, kDuration);
+    return &writer;
+  }
+
+  // Only the handover tells a salvage whether the fence has dropped this write.
+  void deliver_and_fence_write(const ClientMachine& writer) {
+    run_.context.simulation.get_fabric().release_stalls();
     run_.context.simulation.run_for(2 * get_slow_delay());
-    run_.injector.stop_node(writer, true, {}, 2s);
     run_.injector.spawn_admin_task(
         run_.injector.fence_node(run_.context.scenario.volumes.front(), writer.get_name()));
+    run_.context.simulation.run_for(100ms + 4 * run_.context.scenario.get_request_time());
   }
 
   // A paused or disconnected target keeps its old epoch, in which it could answer reads after the salvage.
