@@ -24,6 +24,7 @@ class Node {
   bool is_destroyed = false;  // start() then does nothing.
 
   uint64_t get_start_count() const { return start_count_; }
+  std::optional<Duration> get_last_stop_time() const { return last_stop_time_; }
 
   // Both do nothing if the program is already in that state.
   void start();
@@ -41,6 +42,7 @@ class Node {
  private:
   bool is_running_ = false;
   uint64_t start_count_ = 0;
+  std::optional<Duration> last_stop_time_;
 };
 
 class ManagerNode final : public Node {

@@ -24,13 +24,12 @@ RunOptions get_search_options(const std::string& mark) {
       {"l4_rewrite", {.allowed_faults = {"last_commit_rot"}, .destroys_data = true}},
       {"manager_automatic_salvage", {.allowed_faults = {"eviction_and_failure"}}},
       {"manager_command_joined", {.allowed_faults = {"fence", "manager_pause", "target_pause"}}},
-      {"manager_map_repair", {.allowed_faults = {"map_page_rot", "target_crash"}, .destroys_data = true}},
+      {"manager_map_repair", {.allowed_faults = {"transient_map_rot"}, .destroys_data = true}},
       {"manager_unrecovered_volume", {.destroys_data = true}},
       {"refused_write_disproved", {.allowed_faults = {"half_write_rejoin"}, .destroys_data = true}},
       {"retained_block_restored", {.allowed_faults = {"outage_rot"}, .destroys_data = true}},
-      {"suspect_blocks_lost",
-       {.allowed_faults = {"map_page_rot", "map_rot_and_rollback", "power_loss", "target_crash"},
-        .destroys_data = true}},
+      {"salvage_disproved_own_write", {.allowed_faults = {"eviction_and_failure"}, .destroys_data = true}},
+      {"suspect_blocks_lost", {.allowed_faults = {"transient_map_rot"}, .destroys_data = true}},
       {"torn_block_accepted", {.allowed_faults = {"torn_commit"}}},
   };
   const auto entry = kOptions.find(mark);

@@ -37,6 +37,7 @@ class SimulatedOperator {
 
   bool is_any_group_recovering() const;
   bool needs_forced_recovery(const pb::ClusterStatus& status);
+  bool may_have_forked() const;
   bool is_explained(const pb::Problem& problem);
   std::set<std::string> list_restored_drives(const pb::ClusterStatus& status);
   std::set<std::string> list_drives_of_second_history();
