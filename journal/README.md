@@ -63,6 +63,7 @@ One file for each design decision, with its options, figures and failed attempts
 - [Logs, DNS and peers that do not read](decisions/side-channels.md)
 - [An optional wait after a site reboot](decisions/site-reboot-confirmation.md)
 - [The front ends in the simulator](decisions/simulated-front-ends.md)
+- [Checking the recovery invariants in the simulator](decisions/simulated-invariants.md)
 - [A simulator oracle without exemptions](decisions/simulator-oracle.md)
 - [Cluster simulator](decisions/simulator.md)
 - [Slow targets and partial partitions](decisions/slow-targets.md)

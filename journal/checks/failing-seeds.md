@@ -217,7 +217,7 @@ A seed replays only at its commit. The suffix D stands for `--destroy-data`.
 | 9400085798 | ea3c42b | G4 | Mistake of the simulator. A forced recovery missed the volume, whose intact replica then returned and was kept. The operator did not repeat the refused second recovery with `--allow-missing-targets`, as the refusal advised. | operator fixed; passes with it |
 | 9400044240 | ea3c42b | continuity | Mistake of the simulator. The resend of an overwritten write got `EIO` after the manager had granted another node a read-only attachment, whose attach returned 50 ms later. The oracle counted such an attachment only for a shared export. | oracle fixed; passes with it; `AttachOfAnotherNodeCountsAsARead` |
 | 9600034408 | ea3c42b | healing | Product bug. An automatic salvage without a handover could not prove a version from before a restart of all replicas. The mirror then returned from a power loss, and needed `confirm-drives`. | [open](../defects/recovery.md#a-group-waited-if-the-mirror-of-an-evicted-replica-crashed-before-the-handover); `KnownIssueOfSkippedHandover` |
-| 9500009015D | ea3c42b | healing | Mistake of the simulator. A node lost power with a block lock, and F2 fenced it 7.7 s later, after an outage of the group. The health was `ok` meanwhile, so the service check ran, and an NVMe host reached its timeout of 1 s behind that lock. The run passes if the check waits. | oracle unchanged; `WriteBehindTheLockOfAStoppedNodeSucceedsAfterAManagerRestart` |
+| 9500009015D | ea3c42b | healing | Mistake of the simulator. A node lost power with a block lock, and F2 fenced it 7.7 s later, after an outage of the group. The health was `ok` meanwhile, so the service check ran, and an NVMe host reached its timeout of 1 s behind that lock. The run passes if the check waits. | the check now waits for F2; not replayed |
 | 9600091263 | ea3c42b | G2 | Limit of the history checker. The history is linearizable: a search with later invocations constructs an order. | [fixed](../defects/tests.md#the-history-check-was-undecided-after-a-long-outage) |
 | 10000076431 | b494ea7 | healing | Product bug, as 9400048310, with two intact replicas of three. | [fixed](../defects/metadata.md#a-salvage-lost-a-whole-group-because-a-node-knew-an-unused-epoch) |
 | 10100019226D, 10100024188D | b494ea7 | G4 | Product limit. The metadata was lost before any target stored the promotion of a finished copy, and the mirror was destroyed. 11000201519D, with eleven crash, loss and metadata faults, looks alike. | [fixed](../defects/recovery.md#a-finished-copy-counted-as-incomplete-after-its-promotion-was-lost) |
@@ -232,28 +232,33 @@ A seed replays only at its commit. The suffix D stands for `--destroy-data`.
 | 10400175494 | 4765c42 | healing | Product limit. The metadata was lost during an automatic salvage that had kept a pending write. The repeated salvage could not prove that block, and the rebooted mirror needed `confirm-drives`. | [open](../defects/recovery.md#a-group-waits-after-a-metadata-recovery-during-its-automatic-salvage); other faults occur at 0fde171, so it passes there |
 | 10400190020 | 4765c42 | healing | Product bug. Equal discards of an NBD client with a timeout of 1 s replaced each other's sums of cancelled time, so they got no error while the group could not write. It also fails at b494ea7. | [fixed](../defects/front-end.md#equal-requests-of-a-client-with-a-short-timeout-never-got-their-error); passes with it |
 | 10400215388 | 4765c42 | continuity | Product bug. The node was not told that the fence after a metadata recovery had completed, so its shared export still counted another attachment and refused three resends. It also fails at b494ea7. | [open](../defects/manager.md#a-resend-fails-after-the-last-other-attachment-has-ended); `KnownIssueOfSharedExports` |
-| 10500070858D | 4765c42 | G7 | Mistake of the simulator. A random reservation key began with 0xb10c and the next key was 0, which gives the six bytes by which the monitor recognizes block data. The manager sent none. It also fails at b494ea7. | monitor unchanged; still fails |
-| 10700013788D | 0fde171 | R8 | Mistake of the simulator. A read had repaired and returned an unacknowledged write, and both its copies were then corrupted. The `syncing` replica had it settled, so the returning mirror rightly dropped its older block. The check reads only the flags of the source. It also fails at b494ea7. | oracle unchanged |
+| 10500070858D | 4765c42 | G7 | Mistake of the simulator. A random reservation key began with 0xb10c and the next key was 0, which gives the six bytes by which the monitor recognizes block data. The manager sent none. It also fails at b494ea7. | monitor fixed in ff3425e5; not replayed |
+| 10700013788D | 0fde171 | R8 | Mistake of the simulator. A read had repaired and returned an unacknowledged write, and both its copies were then corrupted. The `syncing` replica had it settled, so the returning mirror rightly dropped its older block. The check reads only the flags of the source. It also fails at b494ea7. | oracle fixed in ff3425e5; not replayed |
 | 10600123303 | b494ea7 | continuity | As 10400215388, on an exclusive export with overlapping writes. The managers restarted while it resumed, and the node kept the count that included its previous attachment. It also fails at 4765c42. | [open](../defects/manager.md#a-resend-fails-after-the-last-other-attachment-has-ended) |
-| 10700016617D | b494ea7 | continuity | Mistake of the simulator. The node lost power during an attach that the manager had committed, and attached again. The first attachment stayed, so the shared export refused a resend, as documented. The oracle counts an attach that has not returned only for another node. | oracle unchanged; only some later commits fail it |
-| 10700046304D | b494ea7 | continuity | Mistake of the simulator. A partial write rightly failed: its block was zeroed on the only running replica. Zeroing had also left that drive's image unable to open, so the oracle took the running replica for missing and listed no damaged block (inferred from its code). It also fails at 4765c42. | oracle unchanged; still fails |
+| 10700016617D | b494ea7 | continuity | Mistake of the simulator. The node lost power during an attach that the manager had committed, and attached again. The first attachment stayed, so the shared export refused a resend, as documented. The oracle counts an attach that has not returned only for another node. | oracle fixed in ff3425e5; not replayed |
+| 10700046304D | b494ea7 | continuity | Mistake of the simulator. A partial write rightly failed: its block was zeroed on the only running replica. Zeroing had also left that drive's image unable to open, so the oracle took the running replica for missing and listed no damaged block (inferred from its code). It also fails at 4765c42. | oracle fixed in ff3425e5; not replayed |
 | 10700061293D | 0fde171 | G2 | Product limit. One member of the last epoch was destroyed, the other was rolled back without a witness, and the metadata was lost. A salvage returned the old block of a replica that had missed that epoch. It also fails at b494ea7. | [fixed](../defects/recovery.md#a-salvage-returned-old-data-after-the-last-activation-was-rolled-back) |
 | 10600193612 | 0fde171 | E1 | Both members of an epoch were destroyed, and the operator erased the metadata. A second forced recovery issued that epoch number again, for a salvage from an older replica. Both had started from epoch 3, and drew nearly the same random margin. It also fails at b494ea7. | [open](../defects/metadata.md#two-forced-recoveries-issued-the-same-epoch) |
 | 10600240955 | 0fde171 | healing | Probably as 10400175494. The metadata was restored during an automatic salvage, and all targets then lost power. The repeated salvage could not prove a block. It also fails at b494ea7. | [open](../defects/recovery.md#a-group-waits-after-a-metadata-recovery-during-its-automatic-salvage) |
 | 10700080304D | 0fde171 | healing | Product bug, as 10400190020. Equal discards of an NBD client never returned. It also fails at b494ea7. | [fixed](../defects/front-end.md#equal-requests-of-a-client-with-a-short-timeout-never-got-their-error); passes at 0fde171 with only that fix |
 | 10700093917D | 03e0ff7 | healing | Product bug. A leader without a majority accepted the clone of an empty drive, so the original seemed rolled back. It also fails at b494ea7. | [fixed](../defects/metadata.md#the-lost-clone-of-an-empty-drive-made-its-original-seem-rolled-back); passes with it |
 | 10700095567D | 03e0ff7 | healing | Product bug. `recover-metadata` is refused because a target that a forced recovery missed has a later epoch of a group without volumes. It passes at b494ea7. | [open](../defects/metadata.md#a-missed-epoch-of-a-group-without-volumes-blocks-a-metadata-recovery); `KnownIssueOfUnusedGroups` |
-| 10700104327D | 03e0ff7 | G7 | The same message as 10500070858D. | not traced |
+| 10700104327D | 03e0ff7 | G7 | The same message as 10500070858D. | monitor fixed in ff3425e5; not replayed |
 | 20000030337 | e9f080d | G4 | Product bug. The nodes learned the epoch that ended a rebuild, and no replica stored its activation. The source was destroyed, and the metadata was restored. The install on the finished copy did not end the dispute, because the recovered record listed that replica as `syncing`. | [fixed](../defects/metadata.md#a-salvage-lost-a-whole-group-because-a-node-knew-an-unused-epoch); passes with it |
 | 21500126086D | 42fa74f | G4 | The cost of b20894f. A rolled-back drive showed the recovery an install without its activation, and was then replaced. Another drive was unreadable. The salvage did not trust the current `syncing` replica. It passes without that rule. | [open](../defects/recovery.md#a-salvage-returned-old-data-after-the-last-activation-was-rolled-back); `KnownIssueOfUnactivatedInstall` |
 | 21000161983 | 42fa74f | G4 | Product bug. The only member of an epoch was destroyed, and the metadata was restored. The former replica had received that record, but had restarted since. The nodes knew the epoch, so the salvage lost every block, although that epoch had acknowledged no write. It also fails at e9f080d. | [open](../defects/recovery.md#a-salvage-lost-a-group-because-its-former-replica-had-forgotten-the-last-record); `KnownIssueOfFormerRecord` |
-| 21500109200D | 42fa74f | R8 | Mistake of the simulator, as 10700013788D. An unacknowledged write was repaired and settled, and both its copies were then corrupted. The source crashed and lost the settled flag, which the `syncing` replica kept. It also fails at e9f080d. | oracle unchanged; still fails |
+| 21500109200D | 42fa74f | R8 | Mistake of the simulator, as 10700013788D. An unacknowledged write was repaired and settled, and both its copies were then corrupted. The source crashed and lost the settled flag, which the `syncing` replica kept. It also fails at e9f080d. | oracle fixed in ff3425e5; not replayed |
 | 21500041797D | 42fa74f | continuity | Product bug, as 10400215388. The node still counted the attachment that a metadata recovery assumes. A new discard contained an unconfirmed one of a lost connection, and was refused. It also fails at e9f080d. | [open](../defects/manager.md#a-resend-fails-after-the-last-other-attachment-has-ended); `KnownIssueOfSharedExports` |
 | 21500108303D, 21500146223D, 21500149017D | 42fa74f | continuity | Product limit. An NBD request got the wait of a large one that a planned restart had held, and timed out 5.0, 8.5 and 9.2 s after it was sent. They pass without that rule, and also fail at e9f080d. | [open](../defects/front-end.md#a-request-during-a-planned-restart-took-two-timeouts); `KnownIssueOfHeldInput` |
 | 21000028380, 21000221769 | 42fa74f | healing | Product bug, as 10700095567D, with no damaged drive. The group of a deleted volume moved to one target, which a forced recovery then missed. | [open](../defects/metadata.md#a-missed-epoch-of-a-group-without-volumes-blocks-a-metadata-recovery); `KnownIssueOfUnusedGroups` |
-| 21000350412 | 42fa74f | G7 | Mistake of the simulator, as 10500070858D. The reservation key 0xb10c451c44dd916d preceded the key 0. It also fails at e9f080d. | monitor unchanged; still fails |
+| 21000350412 | 42fa74f | G7 | Mistake of the simulator, as 10500070858D. The reservation key 0xb10c451c44dd916d preceded the key 0. It also fails at e9f080d. | monitor fixed in ff3425e5; not replayed |
 | 23000012110 | 7bf05b2 | healing | A target lost power 66 ms after an automatic salvage began, and the group waited for a confirmation. No data was lost. | not traced further |
-| 24000105413 | e9fca64 | G7 | The same message as 10500070858D, on an update with reservation keys. It also fails at 7bf05b2. | not traced |
+| 24000105413 | e9fca64 | G7 | The same message as 10500070858D, on an update with reservation keys. It also fails at 7bf05b2. | monitor fixed in ff3425e5; not replayed |
 | 24000210973 | e9fca64 | G4 | The only complete copy was destroyed 137 ms after its mirror had rejoined, and the salvage listed a block as lost. It resembles [the window after a rejoin](../defects/operations.md#a-replacement-whose-copy-was-blocked-never-got-back-the-writes-that-its-restart-dropped). It also fails at 7bf05b2. | not traced further |
-| 24500069266D | e9fca64 | healing | After a blank drive and damage on another, a block had no intact copy, and the simulated operator could not free space. It also fails at 7bf05b2. | not traced |
-| 24500072254D | e9fca64 | healing | An accepted clone had a replica and was lost, and all targets restarted. The manager waited with `restarted_voters`. It passes at 7bf05b2. | not traced further |
+| 24500069266D | e9fca64 | healing | Mistake of the simulator. A bit flipped in the only copy of a block, but the image showed that only later, probably because the store was moving the block. By the next epoch an undamaged drive was `in_sync`, which ended the inspection. | oracle fixed in 34fd9764; passes with it |
+| 24500072254D | e9fca64 | healing | Mistake of the simulator. Two of three voters restarted without a drive, so M2 waits. The oracle also demanded a power loss. | oracle fixed in ff3425e5; passes with it |
+| 75077732 | 06ca9771 | G4 | Mistake of the simulator. Both members of an installed epoch were gone, so it may have served. The operator passed `--accept-total-loss` at once, and never saw the refusal that advises the lossless command. | operator fixed in ff3425e5; passes with it |
+| 74087883D | 06ca9771 | healing | Mistake of the simulator. A fence made a block unprovable, and the mirror was destroyed before a handover. The wait is right. | oracle fixed in ff3425e5; passes with it |
+| 72009094D | 06ca9771 | G7 | Mistake of the simulator, as 10500070858D. | monitor fixed in ff3425e5; passes with it |
+| 75008851 | 06ca9771 | G5 | Product bug. An NVMe read that a planned restart had held failed after 10.19 s, because its timeout ended at a 250 ms tick. | the last tick now ends at the timeout; not replayed |
+| 72012770D | 06ca9771 | continuity | Product limit, as 21500108303D. A discard that followed the restart by 0.3 s timed out after 8.75 s. | open; `KnownIssueOfHeldInput` |

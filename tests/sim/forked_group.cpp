@@ -1,4 +1,4 @@
-// M5: a forced recovery continues a group from a former replica, while the replicas with its later writes are
+// M6: a forced recovery continues a group from a former replica, while the replicas with its later writes are
 // absent. When those return, they have diverged, and must not be served, overwritten or deleted.
 //
 // The operator's statements are false here, so the fault follows the final reads and uses its own volume.
@@ -37,7 +37,7 @@ class ForkedGroup final : public Extension {
     if (!write_first_history() || !write_second_history()) return;
 
     spdlog::info("FAULT the targets of the first history return");
-    context_.count_event("check.M5_fork");
+    context_.count_event("check.M6_fork");
     // A drive with a group that the metadata lacks stops the manager, which leaves little to check.
     const bool starts_all_targets = draw_boolean(random_, 0.3);
     for (TargetNode* target : diverged_.targets) {
@@ -126,7 +126,7 @@ class ForkedGroup final : public Extension {
     if (!is_volume_deleted_ && !is_metadata_erased_) std::ignore = check_served_generation();
     for (const auto& copy : diverged_.copies) {
       if (has_copy(copy)) continue;
-      context_.report_violation("M5",
+      context_.report_violation("M6",
                                 fmt::format("the diverged replica of group {} on {} has lost its block",
                                             to_integer(block_.segment.group_id), copy.first->get_path()));
     }
@@ -242,7 +242,7 @@ class ForkedGroup final : public Extension {
         if (!run_command(request).is_ok()) return;
         is_metadata_erased_ = false;
         if (!is_volume_deleted_)
-          context_.report_violation("M5", "a metadata recovery has chosen between two histories");
+          context_.report_violation("M6", "a metadata recovery has chosen between two histories");
         diverged_.copies.clear();  // Only that history has the volume, so it may serve again.
         return;
       case 5:
@@ -283,7 +283,7 @@ class ForkedGroup final : public Extension {
     std::ignore = write_generation();
     simulation_.run_for(5s);
     check_histories();
-    context_.count_event("check.M5_set_aside");
+    context_.count_event("check.M6_set_aside");
   }
 
   bool is_in_second_history(const TargetNode* target) const {
@@ -318,7 +318,7 @@ class ForkedGroup final : public Extension {
     if (!status.is_ok())
       context_.report_violation("healing",
                                 fmt::format("after the deletion of diverged replicas: {}", status));
-    context_.count_event("check.M5_deletion");
+    context_.count_event("check.M6_deletion");
   }
 
   RunContext& context_;
