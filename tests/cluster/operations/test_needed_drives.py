@@ -153,6 +153,8 @@ def test_manager_without_metadata_beside_a_blank_target_confirms_no_format(start
     for process_id in ("manager-1", blank_id):
         cluster.start(only=process_id)
     wait_until(lambda: cluster.get_status()["targets"], "the blank target")
+    assert_refused(format_drive(cluster, mirror_id), "the cluster is unavailable")
+    cluster.run("cluster", "bootstrap")
     assert_refused(format_drive(cluster, mirror_id), "may have lost its metadata")
 
 
