@@ -3,7 +3,10 @@
 import struct
 
 from drive_support import SECTOR_SIZE, flip_bit, read_bytes, read_header_salts
+from frontend_support import connect_nbd
+from harness.known_issue import expect_defect, known_issue
 from harness.machine import wait_until
+from maintenance_support import wait_for_problem
 from recovery_support import BLOCK_SIZE, MIB, make_block, open_volume, start_with_spare_target
 
 
@@ -45,3 +48,34 @@ def test_last_copy_needs_no_confirmation_once_its_last_commit_is_readable(start_
         cluster.run("target", "drain", "target-2", no_wait=True)  # Ends the wait of a cold start.
         cluster.wait_until_healthy()
         assert handle.pread(BLOCK_SIZE, 0) == make_block("new", 0)
+
+
+@known_issue("a restored commit ends the wait only if its drive has a witness")
+def test_rebooted_mirrors_need_no_confirmation_once_their_last_commits_are_readable(start_cluster):
+    cluster = start_cluster(targets=2, groups_per_volume=1)
+    target_ids = cluster.list_process_ids("target")
+    handle = connect_nbd(cluster.serve(cluster.create_volume("data")).get_uri())
+    handle.pwrite(make_block("last", 0), 0)
+    cluster.pause(*target_ids)
+    cluster.kill(*target_ids)
+    cluster.erase_commit_counters()
+    header_offsets = {
+        path: list_last_commit_headers(path) for path in map(cluster.get_drive_path, target_ids)
+    }
+
+    def toggle_faults_and_start():
+        for path, offsets in header_offsets.items():
+            for offset in offsets:
+                flip_bit(path, offset)
+        cluster.start()
+
+    toggle_faults_and_start()
+    wait_for_problem(cluster, wait_cause="unknown_tail")
+    cluster.kill(*target_ids)
+    toggle_faults_and_start()
+    wait_until(
+        lambda: all("has restored commit" in cluster.read_log(target_id) for target_id in target_ids),
+        "the restored commits",
+    )
+    with expect_defect():
+        cluster.wait_until_healthy(timeout_seconds=5)
