@@ -10,6 +10,7 @@ test: a faulty and a harmless history look the same to every process, and neithe
 | Every copy and witness of a write is restored from an image. | A power loss before the write | A wait would stop every site after a power loss, and each record is restored too. See [the full argument](indistinguishable-restores.md). `confirm_site_reboot` makes the other choice. |
 | The metadata is restored with all targets that it lists, while newer ones are absent. | A power loss before they were added | The same |
 | Clones have the addresses and hardware ids of their partitioned originals. | The originals reboot. | The same. A lease would need a clock. |
+| A drive of release 1.0.0 that a forced recovery missed returns as a restored image. | It returns intact. | That release stored no witness. The group waits, so no answer is wrong, and one lossless command ends the wait. |
 | A client of an NBD server such as `qemu-nbd` resends A after B. | It writes A, B and A. | The daemon has answered each request before it got the next, so its own history is linearizable. An error would forbid A, B, A on every block device, and the server shows the same result on a plain file. |
 | Such a server forwards its client's old write to a new export. | The client writes that data now. | The client selects the server's export name, not ours, and the write first reaches the daemon after the attach. |
 | A remote NVMe host abandons a write, its close is delayed, and another host writes before the keep-alive deadline. | The first host still waits. | No process knows of the close. Only a round trip to every host for each write could tell, and a host can abandon the write just after that too. |

@@ -594,3 +594,11 @@ because a manager closes a connection after 15 s without a ping. A reset of that
 - **Test:** `ReplicaDistributionTest.GroupIsDegradedWhileAMovePostponesTheThirdCopy` and
   `UnreadableBlockDoesNotPostponeTheThirdCopy`.
 - **Cost:** None.
+
+## A replacement timed out on a target of the previous release
+
+**Found by** `test_replacement_restarts_a_target_of_an_earlier_release_under_an_upgraded_manager`, after two changes that each passed it alone.
+
+**Cause.** One change deleted the restart of older targets, because 1.1.0 can reload. The other made the command write drive format 3, which 1.1.0 refuses.
+
+**Fix.** `drive replace` restarts a target of another release, or fails before it formats if it has no way to.
