@@ -44,8 +44,13 @@ command can choose the content before an acknowledged write. Without any report 
   Adjacent marks are now joined, and batches of 64 blocks fit in the repair reserve.
 - The first version waited for feature level 3. A target that is destroyed during an upgrade keeps the level at 2, which is when a salvage is needed.
   The record now says which members have the layers, and a requested salvage is refused while a source lacks them.
+- Data that failed its checksum could not be copied, so its mark freed it, although the fault may be transient. The store now retains it under the mark,
+  and the manager keeps that replica in the group.
+- An independent test erased a returned replica in three ways: a restarted member reported its pending count as zero, recovered metadata took a rejoin
+  for a completed copy, and a target of release 1.1.0 rejoined without the layers.
 
 ## Cost
 
-A write pays one test of its layer id. A replica with preserved versions scans them in at most 2% of its time. A salvage moves the data of its lost blocks once,
-where it used to write only marks; that was not measured.
+A write pays one test of its layer id. A replica with preserved versions pauses 50 times as long as its scan of them takes, up to 100 s.
+A salvage moves the data of its lost blocks once, where it used to write only marks. For a wholly lost group of 32 GiB with 256 MiB of data, the salvage took 1.5 s, the rebuild 1.6 s and the
+acceptance 2.9 s: one run on tmpfs, on a loaded machine.

@@ -4,19 +4,46 @@
 
 namespace twinblock::manager {
 
-void record_missed_salvage(ClusterState& state, Group& group, ReplicaAssignment& assignment) {
-  if (assignment.installed_epoch < group.get_active().last_salvage_epoch() &&
-      !assignment.stored->has_missed_salvage())
+namespace {
+
+const pb::UnreadableBlocks* find_lost_blocks(const Group& group, const Drive& drive) {
+  const auto& reports = drive.report.lost_blocks();
+  const auto report =
+      std::ranges::find(reports, group.get_active().group_id(), &pb::UnreadableBlocks::group_id);
+  return report == reports.end() ? nullptr : &*report;
+}
+
+}  // namespace
+
+void record_missed_salvage(ClusterState& state, Group& group, ReplicaAssignment& assignment,
+                           const pb::ReplicaReport& report) {
+  const pb::Replica* recorded = find_replica(report.active_record(), assignment.drive->get_uuid());
+  assignment.has_in_sync_record = recorded != nullptr && is_in_sync(*recorded) &&
+                                  report.active_record().phase() != pb::GROUP_PHASE_SALVAGING;
+  // Only a completed copy shows that it has supplied its versions. Recovered metadata may not know of one.
+  if (assignment.stored->complete_through_epoch() < group.get_active().last_salvage_epoch() &&
+      !group.is_eligible(assignment) && !assignment.stored->has_missed_salvage())
     state.edit_assignment(group, assignment).set_has_missed_salvage(true);
 }
 
+bool has_retained_data(const Group& group, const Drive& drive) {
+  const pb::UnreadableBlocks* report = find_lost_blocks(group, drive);
+  return report != nullptr && report->has_retained_data();
+}
+
 bool may_hold_lost_versions(const Group& group, const ReplicaAssignment& assignment) {
-  return assignment.stored->has_missed_salvage() &&
+  return (assignment.stored->has_missed_salvage() || has_retained_data(group, *assignment.drive)) &&
          std::ranges::any_of(group.assignments, [&](const ReplicaAssignment& member) {
-           return group.is_eligible(member) &&
-                  std::ranges::count(member.drive->report.lost_blocks(), group.get_active().group_id(),
-                                     &pb::UnreadableBlocks::group_id) > 0;
+           return group.is_eligible(member) && find_lost_blocks(group, *member.drive) != nullptr;
          });
+}
+
+bool would_join_destroy_versions(const Drive& drive, GroupId group_id) {
+  if (drive.shard == nullptr || drive.shard->supported_feature_level >= FeatureLevel::kLevel3) return false;
+  const auto entry = drive.groups.find(group_id);
+  if (entry == drive.groups.end()) return false;
+  const ReplicaAssignment& assignment = *entry->second->find_assignment(drive.get_uuid());
+  return assignment.replica == nullptr && may_hold_lost_versions(*entry->second, assignment);
 }
 
 void add_block_acceptance(const Group& group, pb::GroupRecord& next) {

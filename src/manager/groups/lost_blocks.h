@@ -7,9 +7,15 @@
 namespace twinblock::manager {
 
 // Call when the assignment's drive has registered with the group's replica.
-void record_missed_salvage(ClusterState& state, Group& group, ReplicaAssignment& assignment);
+void record_missed_salvage(ClusterState& state, Group& group, ReplicaAssignment& assignment,
+                           const pb::ReplicaReport& report);
+// Whether the drive has damaged data of a lost block. It may be readable again only there, so the replica
+// stays.
+bool has_retained_data(const Group& group, const Drive& drive);
 // Whether the replica may have a version of a lost block that the in_sync replicas lack.
 bool may_hold_lost_versions(const Group& group, const ReplicaAssignment& assignment);
+// Such a replica does not join while its target runs an earlier release, whose lost marks free the data.
+bool would_join_destroy_versions(const Drive& drive, GroupId group_id);
 
 // Adds the requested acceptance, if any, to the planned record.
 void add_block_acceptance(const Group& group, pb::GroupRecord& next);

@@ -81,9 +81,10 @@ bool needs_former_replica(const Group& group) {
 bool holds_last_damaged_copy(const Group& group, const Drive& drive) {
   const ReplicaAssignment& assignment = *group.find_assignment(drive.get_uuid());
   return group.is_eligible(assignment) && assignment.is_running() &&
-         std::ranges::any_of(list_member_reports(group), [&](const pb::UnreadableBlocks* report) {
-           return report->drive_uuid() == drive.get_uuid() && lists_damaged_data(report);
-         });
+         (has_retained_data(group, drive) ||
+          std::ranges::any_of(list_member_reports(group), [&](const pb::UnreadableBlocks* report) {
+            return report->drive_uuid() == drive.get_uuid() && lists_damaged_data(report);
+          }));
 }
 
 uint32_t count_dataless_blocks(const Group& group, const Drive& drive) {

@@ -57,8 +57,9 @@ void add_lost_blocks(const ClusterState& state, ProblemList& problems) {
       fmt::format("{} blocks fail reads because a salvage or damaged metadata has lost them (at {})",
                   block_count, fmt::join(ranges, ", "));
   if (!kept_target_names.empty()) {
-    description += fmt::format("; the former replicas on {} are kept until their versions of them are copied",
-                               fmt::join(kept_target_names, ", "));
+    description +=
+        fmt::format("; the replicas on {} are kept, because they may have versions that the others lack",
+                    fmt::join(kept_target_names, ", "));
   }
   problems.add_problem(
       pb::PROBLEM_CAUSE_LOST_BLOCKS, std::move(description),

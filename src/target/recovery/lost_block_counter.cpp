@@ -1,6 +1,7 @@
 #include "target/recovery/lost_block_counter.h"
 
 #include "protocol/lost_range_list.h"
+#include "store/retaining_mark.h"
 #include "store/run_scanner.h"
 #include "target/recovery/version_layers.h"
 
@@ -49,6 +50,7 @@ Task<> LostBlockCounter::count_segment(SegmentId segment, SegmentCount count) {
     for (const BlockRun& run : scanner.get_runs()) {
       if (!run.has_flag(kRunLost)) continue;
       has_lost_run = true;
+      count.has_retained_data |= is_retaining_mark(run);
       if (is_in_layout)
         ranges.add_blocks(get_run_range(segment, run), *layout, count.volume_size_bytes / kBlockSize);
     }
@@ -59,7 +61,9 @@ Task<> LostBlockCounter::count_segment(SegmentId segment, SegmentCount count) {
     if (count.block_count == 0) count.first_range = range;
     count.block_count += range.size_bytes() / kBlockSize;
   }
-  if (!has_lost_run) store_.erase_loss_hint(segment, count.change_count);
+  for (const KeptPage& page : store_.list_lost_pages(segment.group_id))
+    count.has_retained_data |= page.range.segment == segment;
+  if (!has_lost_run) store_.erase_loss_hint(segment, *count.change_count);
   counts_[segment] = std::move(count);
 }
 
@@ -71,6 +75,7 @@ void LostBlockCounter::add_to_report(pb::DriveReport& report) const {
     pb::UnreadableBlocks& blocks = groups[segment.group_id];
     blocks.set_group_id(to_integer(segment.group_id));
     blocks.set_block_count(std::min<uint64_t>(blocks.block_count() + count.block_count, UINT32_MAX));
+    if (count.has_retained_data) blocks.set_has_retained_data(true);
     if (listed_volumes.emplace(segment.group_id, segment.get_volume_id()).second)
       *blocks.add_ranges() = count.first_range;
   }

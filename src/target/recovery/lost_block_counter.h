@@ -19,10 +19,11 @@ class LostBlockCounter {
 
  private:
   struct SegmentCount {
-    uint64_t change_count = 0;
+    std::optional<uint64_t> change_count;  // Empty until a scan has completed.
     uint64_t volume_size_bytes = 0;
     uint64_t block_count = 0;
     pb::LostRange first_range;
+    bool has_retained_data = false;
   };
 
   std::map<SegmentId, uint64_t> list_hints() const;

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "client/io/io_context.h"
+#include "store/retaining_mark.h"
 #include "store/run_scanner.h"
 #include "target/recovery/run_cursor.h"
 
@@ -32,15 +33,18 @@ Task<Status> read_replaced_versions(BlockStore& store, BlockRange range, uint8_t
   result.covered_block_count = unsettled.covered_block_count;
   uint32_t visited_block_count = 0;
   for (const BlockRun& run : unsettled.runs) {
-    if (!run.has_flag(kRunUnsettled) || run.has_flag(kRunLost)) continue;
+    if (is_lost(run) ? !is_retaining_mark(run) : !run.has_flag(kRunUnsettled)) continue;
     for (uint32_t block = run.first_block; block < run.get_end_block(); ++block) {
       if (result.data.size() == size_t{kMaxDataBlockCount} * kBlockSize ||
           ++visited_block_count > kMaxRunCount) {
         result.covered_block_count = block - range.first_block;
         co_return Status();
       }
-      const auto versions = co_await store.read_versions({range.segment, block, 1});
+      auto versions = co_await store.read_versions({range.segment, block, 1});
       if (!versions.is_ok()) co_return versions.get_status();
+      // Under a mark, only data is retained on purpose.
+      if (is_lost(run))
+        std::erase_if(*versions, [](const RunBuffer& version) { return version.data.empty(); });
       if (rank >= versions->size()) continue;
       // The last rank has the settled version, however many have followed it.
       const RunBuffer& version = rank + 1 == kVersionRankCount ? versions->back() : (*versions)[rank];

@@ -13,8 +13,9 @@
 namespace twinblock {
 
 enum class VersionKind : uint8_t {
-  kCurrent = 1,    // The block's content, also if it is hidden or lies under a torn version.
-  kReplaced = 2,   // The versions of an unsettled block from its last settled one on, highest first.
+  kCurrent = 1,  // The block's content, also if it is hidden or lies under a torn version.
+  kReplaced =
+      2,  // The versions of an unsettled block from its last settled one on, or under a retaining mark.
   kLostPage = 3,   // The content of a lost map page that is readable again (R10).
   kPreserved = 4,  // Stored. An operator may accept it.
   kDropped = 5,    // Stored. A fence has dropped it.

@@ -78,7 +78,8 @@ std::vector<VersionHolder> make_version_holders(ReplicaContext& context, VolumeI
     holders.back().was_complete =
         context.group.phase() == pb::GROUP_PHASE_SALVAGING
             ? replica.salvage_source().was_in_sync() || replica.salvage_source().complete_through_epoch() != 0
-            : is_in_sync(replica) || replica.last_in_sync_epoch() != 0;
+            : is_in_sync(replica) || replica.last_in_sync_epoch() != 0 ||
+                  replica.salvage_source().was_in_sync();
   }
   return holders;
 }

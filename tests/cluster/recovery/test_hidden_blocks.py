@@ -7,8 +7,17 @@ import pytest
 
 from drive_support import read_block
 from frontend_support import connect_nbd
-from maintenance_support import block_copies, list_replicas, start_targets, start_with_one_group
-from recovery_support import BLOCK_SIZE, make_block
+from harness.machine import wait_until
+from maintenance_support import (
+    block_copies,
+    list_replicas,
+    start_targets,
+    start_with_one_group,
+    wait_for_problem,
+)
+from recovery_support import BLOCK_SIZE, erase_metadata, make_block, recover_with_all_targets
+
+QUEUED_BLOCKS = range(0, 500, 2)
 
 
 def salvage_from(cluster, target_id):
@@ -39,15 +48,13 @@ def test_salvage_keeps_the_last_write_of_a_rejoined_replica(start_cluster, is_cu
     assert read_block(handle, 0) == make_block("last", 0)
 
 
-@pytest.mark.parametrize("mode", ["exclusive", "shared"])
-def test_salvage_keeps_a_deep_queue_of_a_detached_writer(start_cluster, mode):
-    cluster, _ = start_with_one_group(start_cluster, targets=2)
+def write_deep_queue(cluster, mode):
+    """Returns the node, whose writes are acknowledged and not yet settled."""
     handle = connect_nbd((server := cluster.serve("data", mode=mode)).get_uri())
     handle.pwrite(make_block("data", 1), BLOCK_SIZE)
-    blocks = range(0, 500, 2)
     # All writes are sent before the first is acknowledged, so no request carries their settles.
     cluster.pause("target-2")
-    for block in blocks:
+    for block in QUEUED_BLOCKS:
         handle.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(make_block("last", block))), block * BLOCK_SIZE)
     deadline = time.monotonic() + 0.05
     while time.monotonic() < deadline:
@@ -55,9 +62,38 @@ def test_salvage_keeps_a_deep_queue_of_a_detached_writer(start_cluster, mode):
     cluster.resume("target-2")
     while handle.aio_in_flight() > 0:
         handle.poll(-1)
+    return server
+
+
+def check_deep_queue(cluster):
+    reader = connect_nbd(cluster.serve("data", mode="read-only").get_uri())
+    assert all(read_block(reader, block) == make_block("last", block) for block in QUEUED_BLOCKS)
+
+
+@pytest.mark.parametrize("mode", ["exclusive", "shared"])
+def test_salvage_keeps_a_deep_queue_of_a_detached_writer(start_cluster, mode):
+    cluster, _ = start_with_one_group(start_cluster, targets=2)
+    server = write_deep_queue(cluster, mode)
     cluster.kill("target-2")
     assert server.terminate() == 0
     cluster.kill("target-1")
     assert salvage_from(cluster, "target-2") == []
-    reader = connect_nbd(cluster.serve("data", mode="read-only").get_uri())
-    assert all(read_block(reader, block) == make_block("last", block) for block in blocks)
+    check_deep_queue(cluster)
+
+
+def test_salvage_keeps_a_deep_queue_after_a_metadata_recovery(start_cluster):
+    cluster, _ = start_with_one_group(start_cluster, targets=2)
+    server = write_deep_queue(cluster, "exclusive")
+    cluster.kill("target-2")
+    assert server.terminate() == 0
+    cluster.kill("manager-1")
+    erase_metadata(cluster)
+    cluster.network.cut([cluster.get_host("target-1")], [cluster.get_host("target-2")])
+    for process_id in ("target-2", "manager-1"):
+        cluster.start(only=process_id)
+    recover_with_all_targets(cluster)
+    wait_until(lambda: list_replicas(cluster, "syncing"), "the rejoin")
+    cluster.kill("target-1")
+    wait_for_problem(cluster, wait_cause="no_current_copy")
+    assert salvage_from(cluster, "target-2") == []
+    check_deep_queue(cluster)

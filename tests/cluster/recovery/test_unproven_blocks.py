@@ -10,8 +10,8 @@ import pytest
 from drive_support import find_offset, flip_bit, get_map_page_offset, read_block
 from frontend_support import connect_nbd
 from half_write_support import NODE_HOST, write_to_one_mirror
-from harness.known_issue import expect_defect, known_issue
-from harness.machine import wait_until
+from harness.machine import TWINBLOCK, wait_until
+from harness.releases import PREVIOUS_TWINBLOCK
 from maintenance_support import (
     VOLUME_BYTES,
     block_copies,
@@ -21,6 +21,7 @@ from maintenance_support import (
     start_with_one_group,
     terminate_targets,
     wait_for_problem,
+    wait_for_target_state,
 )
 from map_damage_support import find_damage, start_with_stored_maps
 from operations_support import ApiClient, assert_refused, get_problems, issue_credential, wait_for_audit_entry
@@ -31,6 +32,7 @@ from recovery_support import (
     check_volume,
     corrupt_pattern,
     erase_metadata,
+    fill_volume,
     get_error_number,
     make_block,
     open_volume,
@@ -38,6 +40,7 @@ from recovery_support import (
     write_pattern,
 )
 from resend_support import start_write
+from upgrade_support import restart_processes, wait_for_highest_feature_level
 
 
 def list_ranges(ranges):
@@ -50,6 +53,18 @@ def accept_blocks(cluster, *arguments):
     return list_ranges(reply["accepted_ranges"])
 
 
+def is_kept(cluster, target_id):
+    return target_id in wait_for_problem(cluster, cause="lost_blocks")["description"]
+
+
+def check_that_later_data_is_accepted(cluster, returned_id):
+    wait_for_target_state(cluster, returned_id, "up")
+    wait_until(lambda: not is_kept(cluster, returned_id), "its copy", 60)
+    assert accept_blocks(cluster) == [(0, VOLUME_BYTES)]
+    with open_volume(cluster, "data") as handle:
+        check_pattern(handle, "later", MIB)
+
+
 def read_first_block(cluster):
     server = cluster.serve("data", mode="read-only")
     handle = connect_nbd(server.get_uri())
@@ -59,9 +74,11 @@ def read_first_block(cluster):
     return block
 
 
-def leave_only_a_stale_replica(start_cluster):
+def leave_only_a_stale_replica(start_cluster, written_bytes=VOLUME_BYTES):
     """Its first MiB is outdated. Returns the cluster, its target, and the killed current targets."""
-    cluster, (stale_id, _) = start_with_one_group(start_cluster, targets=6)
+    cluster = start_cluster(targets=6, groups_per_volume=1, drive_size="256M")
+    fill_volume(cluster, cluster.create_volume("data", VOLUME_BYTES), written_bytes)
+    stale_id, _ = cluster.get_replica_targets("data")
     cluster.kill(stale_id)
     cluster.wait_until_removed(stale_id, "data")
     cluster.wait_until_healthy()
@@ -137,7 +154,7 @@ def test_copy_that_was_assumed_lost_is_kept_until_it_has_supplied_its_versions(s
     cluster, _, (returned_id, _) = salvage_from_a_stale_replica(start_cluster)
     block_copies(cluster, returned_id)
     start_targets(cluster, returned_id)
-    wait_until(lambda: returned_id in get_problems(cluster)["lost_blocks"]["description"], "the kept replica")
+    wait_until(lambda: is_kept(cluster, returned_id), "the kept replica")
     cluster.kill(returned_id)
     cluster.wait_until_removed(returned_id, "data")
     assert_refused(cluster.run("target", "remove", returned_id, check=False), "--assume-lost")
@@ -145,12 +162,66 @@ def test_copy_that_was_assumed_lost_is_kept_until_it_has_supplied_its_versions(s
 
     cluster.network.heal()
     start_targets(cluster, returned_id)
-    wait_until(lambda: returned_id not in get_problems(cluster)["lost_blocks"]["description"], "its copy", 60)
+    wait_until(lambda: not is_kept(cluster, returned_id), "its copy", 60)
     cluster.kill(returned_id)
     cluster.wait_until_removed(returned_id, "data")
     assert accept_blocks(cluster) == [(0, VOLUME_BYTES)]
     with open_volume(cluster, "data") as handle:
         check_pattern(handle, "later", MIB)
+
+
+def test_copy_that_returns_while_the_members_restart_supplies_its_versions(start_cluster):
+    cluster, _, (returned_id, _) = salvage_from_a_stale_replica(start_cluster)
+    member_ids = cluster.get_replica_targets("data")
+    cluster.kill(*member_ids)
+    cluster.run(
+        "cluster", "up", cluster.directory, *(f"--only={name}" for name in [returned_id, *member_ids])
+    )
+    cluster.wait_until_healthy()
+    check_that_later_data_is_accepted(cluster, returned_id)
+
+
+def test_rejoined_copy_supplies_its_versions_after_a_metadata_recovery(start_cluster):
+    cluster, _, (returned_id, removed_id) = salvage_from_a_stale_replica(start_cluster)
+    cluster.run("target", "remove", removed_id)
+    block_copies(cluster, returned_id)
+    start_targets(cluster, returned_id)
+    wait_until(lambda: returned_id in cluster.get_replica_targets("data"), "the rejoin")
+    cluster.kill(returned_id)
+    cluster.wait_until_removed(returned_id, "data")
+    cluster.kill("manager-1")
+    erase_metadata(cluster)
+    cluster.run("cluster", "up", cluster.directory, "--only=manager-1", f"--only={returned_id}")
+    recover_with_all_targets(cluster)
+    cluster.network.heal()
+    check_that_later_data_is_accepted(cluster, returned_id)
+
+
+def test_copy_that_returns_under_the_previous_release_supplies_its_versions_after_its_upgrade(
+    stopped_cluster,
+):
+    cluster = stopped_cluster
+    cluster.binary_path = PREVIOUS_TWINBLOCK
+    _, _, current_ids = leave_only_a_stale_replica(lambda **options: cluster.start(**options) or cluster)
+    running_ids = list(filter(cluster.is_running, cluster.list_process_ids()))
+    restart_processes(cluster, TWINBLOCK, *running_ids)
+    for target_id in set(running_ids) - {"manager-1"}:
+        wait_for_target_state(cluster, target_id, "up")
+    cluster.run("volume", "salvage", "data", assume_lost=",".join(current_ids))
+    cluster.wait_until_healthy()
+    restart_processes(cluster, PREVIOUS_TWINBLOCK, *current_ids)
+    wait_until(lambda: all(is_kept(cluster, target_id) for target_id in current_ids), "the kept replicas")
+    assert not set(current_ids) & set(cluster.get_replica_targets("data"))
+    restart_processes(cluster, TWINBLOCK, *current_ids)
+    wait_for_highest_feature_level(cluster)
+    check_that_later_data_is_accepted(cluster, current_ids[0])
+
+
+def test_blocks_that_the_stale_replica_has_never_written_are_accepted_as_zeros(start_cluster):
+    cluster, _, current_ids = leave_only_a_stale_replica(start_cluster, VOLUME_BYTES - MIB)
+    assert accept_blocks(cluster, "--assume-lost", ",".join(current_ids)) == [(0, VOLUME_BYTES)]
+    with open_volume(cluster, "data") as handle:
+        assert handle.pread(MIB, VOLUME_BYTES - MIB) == bytes(MIB)
 
 
 def test_discard_frees_the_versions(start_cluster):
@@ -218,17 +289,23 @@ def test_page_that_is_readable_again_after_a_salvage_is_accepted(start_cluster):
     assert read_first_block(cluster) == make_block("data", 0)
 
 
-@known_issue("a salvage frees the data of a block that fails its checksum at that time")
 def test_block_whose_fault_ends_after_a_salvage_is_accepted(start_cluster):
     cluster, stale_id, current_ids = leave_only_a_stale_replica(start_cluster)
     path = cluster.get_drive_path(stale_id)
     flip_bit(path, offset_bytes := find_offset(path, make_block("data", MIB // BLOCK_SIZE)))
     cluster.run("volume", "salvage", "data", assume_lost=",".join(current_ids))
+    cluster.wait_until_healthy()
+    cluster.kill(stale_id)
+    start_targets(cluster, stale_id)
+    wait_until(
+        lambda: stale_id in cluster.get_replica_targets("data") and not list_replicas(cluster, "syncing"),
+        "the rejoin",
+    )
+    wait_until(lambda: is_kept(cluster, stale_id), "the kept replica")
+    assert_refused(cluster.run("target", "drain", stale_id, check=False), "may be readable again")
     flip_bit(path, offset_bytes)
-    reply = cluster.run_json("volume", "salvage", "data", "--accept-unproven-blocks")
-    assert list_ranges(reply["lost_ranges"]) in ([], [(MIB, BLOCK_SIZE)])
-    with expect_defect():
-        assert reply["lost_ranges"] == []
+    assert accept_blocks(cluster) == [(0, VOLUME_BYTES)]
+    check_volume(cluster, "data", VOLUME_BYTES)
 
 
 def test_content_before_a_corrupt_failed_write_is_accepted(start_cluster):

@@ -197,6 +197,48 @@ TEST_F(PreservedVersionsTest, DamagedVersionIsRestoredFromTheMirror) {
   EXPECT_EQ(targets[0]->heartbeat.unreadable_blocks_size(), 0);
 }
 
+TEST_F(PreservedVersionsTest, DamagedDataStaysUnderItsMarkUntilItIsAccepted) {
+  const auto flip_blocks = [&](int target_index, const std::vector<uint64_t>& offsets) {
+    for (const uint64_t offset_bytes : offsets) targets[target_index]->disks[0]->flip_bit(offset_bytes);
+  };
+  const auto find_blocks = [&](int target_index, std::string_view fills) {
+    sim::Disk& disk = *targets[target_index]->disks[0];
+    std::vector<uint64_t> offsets;
+    std::string page(kBlockSize, 0);
+    for (const uint64_t offset_bytes : disk.list_written_pages()) {
+      disk.read_bytes(offset_bytes, std::as_writable_bytes(std::span(page)));
+      if (page.find_first_not_of(fills) == std::string::npos) offsets.push_back(offset_bytes);
+    }
+    return offsets;
+  };
+  // The first of each target is in a map page, and the second in the log.
+  write({0}, make_write(0, take_version(), 'p'));
+  write({1}, make_write(2, take_version(), 'r'));
+  for (uint32_t block = 64; block < 4096; block += kMaxDataBlockCount)
+    write({0, 1}, make_write(block, take_version(), 'a', kMaxDataBlockCount));
+  write({0}, make_write(1, take_version(), 'q'));
+  write({1}, make_write(3, take_version(), 's'), false);
+  const std::array offsets{find_blocks(0, "pq"), find_blocks(1, "rs")};
+  for (const int index : {0, 1}) flip_blocks(index, offsets[index]);
+  for (int count = 0; count < 2; ++count) {
+    salvage_group({0, 1});
+    if (count == 0) EXPECT_EQ(targets[0]->heartbeat.completed_copies(0).damaged_source_uuids_size(), 2);
+    activate_epoch({{0}, {1, record.epoch() + 1}});
+    copy_replica(1);
+    simulation.run_for(30s);
+    for (const int index : {0, 1}) {
+      EXPECT_TRUE(targets[index]->heartbeat.drives(0).lost_blocks(0).has_retained_data());
+      restart_target(index);
+      EXPECT_EQ(targets[index]->registration.drives(0).report().lost_blocks_size(), 1);
+    }
+  }
+  for (const int index : {0, 1}) flip_blocks(index, offsets[index]);
+  accept_blocks({{0}, {1}});
+  EXPECT_THAT(read_blocks(0, {0, 1, 2, 3}), ElementsAre("p", "q", "r", "s"));
+  simulation.run_for(200s);
+  EXPECT_EQ(targets[0]->heartbeat.drives(0).lost_blocks_size(), 0);
+}
+
 TEST_F(PreservedVersionsTest, SalvageOfAFullDriveCompletes) {
   uint32_t block_count = 0;
   for (;; block_count += kMaxDataBlockCount) {
