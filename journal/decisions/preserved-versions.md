@@ -48,6 +48,8 @@ command can choose the content before an acknowledged write. Without any report 
   and the manager keeps that replica in the group.
 - An independent test erased a returned replica in three ways: a restarted member reported its pending count as zero, recovered metadata took a rejoin
   for a completed copy, and a target of release 1.1.0 rejoined without the layers.
+- Any earlier unsettled version that the set lacked counted as dropped. In 2 of 18,000 simulator runs that was an acknowledged write on a rolled-back source,
+  which the later reporters had never received. Only writes of the epoch just before the first report count now.
 
 ## Cost
 

@@ -164,7 +164,7 @@ TEST_F(PreservedVersionsTest, WriteThatAFenceHasDroppedIsKeptButNotAccepted) {
   write({0}, make_write(0, take_version(), 'f', 3), false);
   activate_epoch({{1}});
   *record.mutable_kept_versions() = targets[1]->results.received_versions(0).versions();
-  record.mutable_kept_versions()->set_last_report_epoch(2);
+  record.mutable_kept_versions()->set_last_report_epoch(1);
   record.mutable_fence_history()->set_first_unfenced_epoch(2);
   restart_target(0);
   activate_epoch({{.target_index = 0, .complete_through_epoch = 1, .continuous_since_epoch = 2}},
@@ -182,6 +182,23 @@ TEST_F(PreservedVersionsTest, UnsettledWriteIsAcceptedIfNoSurvivorHasReported) {
   salvage_group({0});
   accept_blocks({{0}});
   EXPECT_EQ(read_block(0, 0), "u");
+}
+
+TEST_F(PreservedVersionsTest, ReportOfALaterEpochDropsNoWrite) {
+  write({0, 1}, make_write(0, take_version(), 'u'), false);
+  record.mutable_kept_versions()->set_last_report_epoch(2);
+  salvage_group({0});
+  accept_blocks({{0}});
+  EXPECT_EQ(read_block(0, 0), "u");
+}
+
+TEST_F(PreservedVersionsTest, ReportDropsNoWriteOfASourceWithoutAHistory) {
+  activate_epoch({{0}, {2}});
+  write({0, 2}, make_write(0, make_version(make_token(Epoch{2}, 1), 2), 'u'), false);
+  record.mutable_kept_versions()->set_last_report_epoch(2);
+  salvage_group({2});
+  accept_blocks({{2}});
+  EXPECT_EQ(read_block(2, 0), "u");
 }
 
 TEST_F(PreservedVersionsTest, DamagedVersionIsRestoredFromTheMirror) {
