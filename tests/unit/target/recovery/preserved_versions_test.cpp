@@ -253,7 +253,10 @@ TEST_F(PreservedVersionsTest, DamagedDataStaysUnderItsMarkUntilItIsAccepted) {
   accept_blocks({{0}, {1}});
   EXPECT_THAT(read_blocks(0, {0, 1, 2, 3}), ElementsAre("p", "q", "r", "s"));
   simulation.run_for(200s);
-  EXPECT_EQ(targets[0]->heartbeat.drives(0).lost_blocks_size(), 0);
+  // The other volume of the group stays lost.
+  const pb::UnreadableBlocks& lost_blocks = targets[0]->heartbeat.drives(0).lost_blocks(0);
+  EXPECT_EQ(lost_blocks.block_count(), other_volume.volume().size_bytes() / kBlockSize);
+  EXPECT_FALSE(lost_blocks.has_retained_data());
 }
 
 TEST_F(PreservedVersionsTest, SalvageOfAFullDriveCompletes) {
