@@ -101,6 +101,7 @@ Reviews, simulator searches and measurements, with what they found.
 - [Review of the checks' exemptions](checks/exemption-review.md)
 - [The search for a clean million seeds](checks/failing-seeds.md)
 - [Independent check](checks/independent-check.md)
+- [Check of the metadata, resend and lease rules](checks/metadata-and-resends.md)
 - [Independent check of drive format 3, salvage and the upgrade from 1.1.0](checks/format-3-and-salvage.md)
 - [How release 1.0.0 was measured](checks/release-measurements.md)
 - [Review of the first release](checks/release-review.md)
