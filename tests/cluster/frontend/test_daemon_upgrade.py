@@ -3,6 +3,7 @@
 import contextlib
 import errno
 import os
+import shutil
 import signal
 import struct
 from types import SimpleNamespace
@@ -20,6 +21,7 @@ from resend_support import (
     kill_during_planned_restart,
     read_and_overwrite,
     start_nbd_server,
+    start_proxy,
     start_write,
     wait_for_record_removal,
     wait_for_reply,
@@ -104,6 +106,41 @@ def test_client_interrupted_before_the_upgrade_reaches_no_later_writable_export(
         connect_nbd(daemon.get_uri("first")).pwrite(OLD_BLOCK, 0)
     block = new_handle.pread(len(NEW_BLOCK), 0)
     assert block == NEW_BLOCK
+
+
+@pytest.mark.parametrize(
+    ("relay_name", "exits_before_upgrade", "restart_kind", "expected_block"),
+    [
+        pytest.param("relay", True, "planned", OLD_BLOCK, id="not promised"),
+        pytest.param("socat", True, "planned", NEW_BLOCK, id="recognized relay"),
+        pytest.param("relay", False, "planned", NEW_BLOCK, id="exit after the upgrade"),
+        pytest.param("relay", True, "crash", NEW_BLOCK, id="upgrade after a crash"),
+    ],
+)
+def test_old_write_reaches_a_later_export_only_if_the_previous_release_missed_its_relay(
+    cluster, relay_name, exits_before_upgrade, restart_kind, expected_block
+):
+    """Release 1.1.0 records the idle exit of a relay with an unknown name as that of a direct client."""
+    daemon = Daemon(cluster)
+    daemon.attach(cluster.create_volume("volume"))
+    relay_path = shutil.copy(shutil.which("socat"), cluster.work_directory / relay_name)
+    path = cluster.work_directory / "proxy.sock"
+    proxy = start_proxy(cluster, f"UNIX-LISTEN:{path}", f"EXEC:{relay_path} - {daemon.socket_path},pipes")
+    client = PipelinedNbdClient(path)
+    client.read_bytes()
+    if not exits_before_upgrade:
+        upgrade_daemon(daemon, restart_kind)
+    client.socket.close()
+    wait_until(lambda: "exiting with status" in proxy.stderr_path.read_text(), "the exit of the relay")
+    if exits_before_upgrade:
+        upgrade_daemon(daemon, restart_kind)
+    daemon.run("detach", "volume")
+    new_handle = connect_nbd(daemon.get_uri(daemon.attach("volume")["nbd_export"]))
+    new_handle.pwrite(NEW_BLOCK, 0)
+    with contextlib.suppress(nbd.Error):
+        connect_nbd(daemon.get_uri("volume")).pwrite(OLD_BLOCK, 0)
+    block = new_handle.pread(len(NEW_BLOCK), 0)
+    assert block == expected_block
 
 
 @pytest.mark.parametrize("restart_kind", ["planned", "crash"])
