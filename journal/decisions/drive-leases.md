@@ -18,8 +18,24 @@ These were argued, and only the last was built.
 | Release by zeroing the lease | Two targets that start together would both skip the takeover request. |
 | Store the owner's name, and mark a clean close. Another target on another host waits for the manager's acceptance of the move (E4). | Chosen. |
 
-The takeover request remains as a second check. It is the only one between two processes with one target's credential, and for a lease of 1.1.0,
-which has no name. The manager would add nothing in the first case: it lets a new process take the name of a silent one.
+The takeover request remains as a second check. It is the only one between two processes with one target's credential.
+The manager would add nothing there: it lets a new process take the name of a silent one.
+
+## Leases of release 1.1.0
+
+They have no name. At first any target took one after 3 s, which left the defect open throughout an upgrade. `drive format --force` already refused them.
+
+| Option | Result |
+|---|---|
+| Ask the manager about each | A rebooted 1.1.0 cluster with lost metadata would need a command for each drive. |
+| Compare the owner id in the nonce | It includes the lock directory's inode, which a reboot changes. It remains as a first check. |
+| Compare only the host id in the incarnation history | Containers share one, and a replaced network card changes it. |
+| Use only the drive's target list | Only two drives of a shard store it, and it can be stale after a move. |
+| Recover the store in memory, and find the group record that has the drive's last incarnation | Chosen. Without such a record, the host id must match, and no record may name another owner. It costs a second log replay, once. |
+
+Two cases still have only the takeover request. One is a drive that no record assigns, between targets with equal host ids; it holds no activated replica.
+In the other, a 1.1.0 target has taken the drive from its recorded owner, and stalls before its first commit, or with equal host ids before a record names it.
+It has served no write from that drive.
 
 ## What remains
 

@@ -4,7 +4,9 @@
 
 #include "io/synchronization.h"
 #include "store/medium_nonce.h"
+#include "target/last_owner.h"
 #include "target/lease_holder.h"
+#include "target/record_reader.h"
 
 namespace twinblock {
 namespace {
@@ -33,12 +35,17 @@ std::vector<MediumClaims::Claim> MediumClaims::list_claims(const std::string& dr
   return claims;
 }
 
-// The target's own lease, and one without a name, may be from before a reboot. No manager is asked about
-// those, because after a power loss the managers need the drives first.
-Task<Status> MediumClaims::check_remote_holder(Drive& drive, std::string target_name) {
+// The target's own lease may be from before a reboot. No manager is asked about it, because after a power
+// loss the managers need the drives first.
+Task<Status> MediumClaims::check_remote_holder(Environment& environment, Drive& drive, std::string drive_uuid,
+                                               std::string target_name, StoreOptions store_options) {
   const std::optional<LeaseHolder> holder = co_await read_lease_holder(drive, host_locks_, target_name);
-  if (!holder || holder->is_local || holder->target_name.empty() || holder->target_name == target_name)
-    co_return Status();
+  if (!holder || holder->is_local || holder->target_name == target_name) co_return Status();
+  if (holder->target_name.empty()) {
+    const auto records = co_await read_store_records(environment, drive, store_options);
+    if (records.is_ok() && is_last_owner(*records, drive_uuid, target_name, drive.get_hardware_ids().host_id))
+      co_return Status();
+  }
   co_return make_error(
       ErrorCode::kBusy,
       "it has the lease of {}, which may still use it; it opens once the manager accepts the "

@@ -15,6 +15,7 @@
 #include "io/drive.h"
 #include "io/environment.h"
 #include "io/host_locks.h"
+#include "store/block_store.h"
 #include "target/leased_drive.h"
 
 namespace twinblock {
@@ -29,8 +30,9 @@ class MediumClaims {
 
   // The empty UUID stands for all blank drives.
   Task<UuidLock> lock_uuid(Environment& environment, std::string drive_uuid);
-  // Fails with kBusy if a target with another name, on another host, holds the lease. It writes nothing.
-  Task<Status> check_remote_holder(Drive& drive, std::string target_name);
+  // Fails with kBusy if a target with another name, on another host, may hold the lease. It writes nothing.
+  Task<Status> check_remote_holder(Environment& environment, Drive& drive, std::string drive_uuid,
+                                   std::string target_name, StoreOptions store_options);
   // Fails with kAlreadyExists if this or another process has claimed the medium of `drive`. Wraps `drive` in
   // a LeasedDrive, and returns that.
   Task<Result<LeasedDrive*>> claim_medium(Environment& environment, std::unique_ptr<Drive>& drive,

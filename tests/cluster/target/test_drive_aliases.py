@@ -1,7 +1,5 @@
 """Two loop devices on one file stand for the two paths of a multipath drive."""
 
-import hashlib
-import shutil
 import signal
 
 import pytest
@@ -9,6 +7,7 @@ import pytest
 from drive_support import list_drive_states, read_bytes
 from harness.machine import wait_until
 from harness.media import attach_loop_device, erase_cluster
+from lease_support import TARGET, hash_drive, hide_host_locks, start_with_second_path, wait_for_second_state
 from operations_support import assert_refused, edit_config
 from recovery_support import (
     MIB,
@@ -18,8 +17,6 @@ from recovery_support import (
     fill_volume,
     recover_with_all_targets,
 )
-
-TARGET = "target-1"
 
 
 @pytest.mark.parametrize("is_blank", [False, True])
@@ -63,19 +60,6 @@ def test_format_refuses_a_second_path_and_accepts_a_copy(start_cluster, work_dir
     cluster.verify_volume("data")
 
 
-def start_with_second_path(cluster, exit_stack):
-    """Restarts target-2 with a path to the drive of TARGET."""
-    device_path = exit_stack.enter_context(attach_loop_device(cluster.get_drive_path(TARGET)))
-    cluster.kill("target-2")
-    edit_config(cluster.directory / "target-2/config.toml", drives=["drive-1.img", str(device_path)])
-    cluster.start(only="target-2")
-
-
-def hide_host_locks(cluster):
-    """Targets that start afterwards behave as on another host."""
-    shutil.rmtree(cluster.list_commit_counters()[0].parent)
-
-
 def wait_for_refusal(cluster):
     message = "another target process has open"
     wait_until(lambda: message in str(cluster.get_target_status("target-2")["drives"]), "the refusal")
@@ -90,18 +74,6 @@ def test_second_path_on_another_target_is_not_written(start_cluster, exit_stack)
     wait_for_refusal(cluster)
     is_unchanged = read_bytes(path, MIB, 4 * MIB) == log_zones
     assert is_unchanged
-
-
-def wait_for_second_state(cluster, state):
-    wait_until(
-        lambda: sorted(list_drive_states(cluster, "target-2")) == sorted([state, "up"]),
-        f"a drive that is {state}",
-    )
-
-
-def hash_drive(cluster):
-    with open(cluster.get_drive_path(TARGET), "rb") as file:
-        return hashlib.file_digest(file, "md5").digest()
 
 
 def test_running_target_keeps_its_drive_from_another_host(start_cluster, exit_stack):

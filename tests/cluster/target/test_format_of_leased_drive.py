@@ -8,6 +8,7 @@ import pytest
 from drive_support import list_drive_states
 from harness.machine import wait_until
 from harness.media import attach_loop_device
+from lease_support import format_second_path
 from maintenance_support import get_config_path
 from operations_support import assert_refused
 from recovery_support import MIB, check_volume, fill_volume
@@ -23,12 +24,6 @@ def test_format_refuses_a_second_path_to_the_drive_of_another_target(start_clust
     assert_refused(result, "a running target has open")
     fill_volume(cluster, cluster.create_volume("data", "4M"), MIB)
     assert list_drive_states(cluster, "target-1") == ["up"]
-
-
-def format_second_path(cluster):
-    options = {"config": get_config_path(cluster, "target-2"), "force": True, "skip_last_copy_check": True}
-    with attach_loop_device(cluster.get_drive_path("target-1")) as device_path:
-        return cluster.run("drive", "format", device_path, check=False, **options)
 
 
 @pytest.mark.parametrize("is_same_host", [False, True])
