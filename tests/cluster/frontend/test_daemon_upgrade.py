@@ -90,6 +90,16 @@ def test_queued_write_does_not_outlast_a_reservation_during_the_reload(cluster):
     assert queue.read(0, 4096) == ("ok", NEW_BLOCK)
 
 
+def read_after_late_write(daemon, volume_name):
+    """Attaches the volume again, writes NEW_BLOCK, and then sends OLD_BLOCK to the old export name."""
+    daemon.run("detach", volume_name)
+    new_handle = connect_nbd(daemon.get_uri(daemon.attach(volume_name)["nbd_export"]))
+    new_handle.pwrite(NEW_BLOCK, 0)
+    with contextlib.suppress(nbd.Error):
+        connect_nbd(daemon.get_uri(volume_name)).pwrite(OLD_BLOCK, 0)
+    return new_handle.pread(len(NEW_BLOCK), 0)
+
+
 def test_client_interrupted_before_the_upgrade_reaches_no_later_writable_export(cluster):
     daemon = Daemon(cluster)
     daemon.attach("first")
@@ -99,12 +109,7 @@ def test_client_interrupted_before_the_upgrade_reaches_no_later_writable_export(
     daemon.process.kill()
     daemon.start()
     upgrade_daemon(daemon, "planned")
-    daemon.run("detach", "first")
-    new_handle = connect_nbd(daemon.get_uri(daemon.attach("first")["nbd_export"]))
-    new_handle.pwrite(NEW_BLOCK, 0)
-    with contextlib.suppress(nbd.Error):
-        connect_nbd(daemon.get_uri("first")).pwrite(OLD_BLOCK, 0)
-    block = new_handle.pread(len(NEW_BLOCK), 0)
+    block = read_after_late_write(daemon, "first")
     assert block == NEW_BLOCK
 
 
@@ -134,12 +139,7 @@ def test_old_write_reaches_a_later_export_only_if_the_previous_release_missed_it
     wait_until(lambda: "exiting with status" in proxy.stderr_path.read_text(), "the exit of the relay")
     if exits_before_upgrade:
         upgrade_daemon(daemon, restart_kind)
-    daemon.run("detach", "volume")
-    new_handle = connect_nbd(daemon.get_uri(daemon.attach("volume")["nbd_export"]))
-    new_handle.pwrite(NEW_BLOCK, 0)
-    with contextlib.suppress(nbd.Error):
-        connect_nbd(daemon.get_uri("volume")).pwrite(OLD_BLOCK, 0)
-    block = new_handle.pread(len(NEW_BLOCK), 0)
+    block = read_after_late_write(daemon, "volume")
     assert block == expected_block
 
 
