@@ -3,7 +3,7 @@
 import pytest
 
 from harness.machine import wait_until
-from maintenance_support import start_with_one_group, wait_for_problem
+from maintenance_support import format_drive, start_with_one_group, wait_for_problem, wait_for_target_state
 from metadata_support import (
     kill_simultaneously,
     read_block,
@@ -12,7 +12,7 @@ from metadata_support import (
     wait_for_status_text,
     write_block,
 )
-from operations_support import ApiClient, assert_refused
+from operations_support import ApiClient, assert_refused, issue_credential, write_client_config
 from recovery_support import MIB, check_volume, erase_metadata, fill_volume, make_block
 
 
@@ -30,12 +30,12 @@ class ForkedCluster:
         self.cluster.run("target", "drain", spare_id)
         write_block(self.cluster, "current")
 
-    def continue_on_outdated_targets(self):
+    def continue_on_outdated_targets(self, **recovery_options):
         kill_simultaneously(self.cluster, "manager-1", self.outdated_ids[1], *self.current_ids)
         erase_metadata(self.cluster)
         start_processes(self.cluster, "manager-1", *self.outdated_ids)
         wait_for_running_targets(self.cluster, 2)
-        self.cluster.run("cluster", "recover-metadata", allow_missing_targets=True)
+        self.cluster.run("cluster", "recover-metadata", allow_missing_targets=True, **recovery_options)
         wait_for_running_targets(self.cluster, 2)
         assert_refused(self.cluster.run("volume", "salvage", "data", check=False), "--accept-total-loss")
         self.cluster.run("cluster", "confirm-metadata", accept_unproven_groups=True)
@@ -62,6 +62,58 @@ class ForkedCluster:
 @pytest.fixture
 def fork(start_cluster):
     return ForkedCluster(start_cluster)
+
+
+def test_name_selects_the_volume_of_the_chosen_history(fork):
+    cluster = fork.cluster
+    chosen_id = cluster.show_volume(cluster.create_volume("contested", MIB))["volume_id"]
+    fork.continue_on_outdated_targets()
+    other_id = cluster.show_volume(cluster.create_volume("contested", MIB))["volume_id"]
+    fork.return_current_targets()
+    result = cluster.run("cluster", "recover-metadata", set_aside=",".join(fork.outdated_ids))
+    assert f"contested to contested.{other_id}" in result.stdout
+    cluster.wait_until_healthy()
+    assert cluster.show_volume("contested")["volume_id"] == chosen_id
+
+
+@pytest.mark.parametrize("has_later_revocation", [False, True])
+def test_missed_revocation_applies_after_its_targets_return(fork, has_later_revocation):
+    cluster = fork.cluster
+    config_path = write_client_config(cluster, issue_credential(cluster, "administrator", "former"))
+
+    def is_revoked():
+        return "has been revoked" in cluster.run("volume", "list", cluster=config_path, check=False).stderr
+
+    cluster.pause(fork.outdated_ids[1])
+    cluster.run("credential", "revoke", "administrator:former")
+    # With the cluster directory, the command would repeat the revocation.
+    fork.continue_on_outdated_targets(cluster=cluster.directory / "client.toml")
+    assert not is_revoked()
+    if has_later_revocation:
+        issue_credential(cluster, "client", "later")
+        cluster.run("credential", "revoke", "client:later", check=False)
+    fork.return_current_targets()
+    wait_until(is_revoked, "the revocation")
+    cluster.run("volume", "update", "data", label="key=value")  # A later commit.
+    kill_simultaneously(cluster, "manager-1", *fork.current_ids)
+    start_processes(cluster, "manager-1")
+    assert is_revoked()
+
+
+def test_format_is_refused_until_the_diverged_replicas_are_deleted(fork):
+    cluster = fork.cluster
+
+    def stop_and_format():
+        cluster.kill(fork.mirror_id)
+        wait_for_target_state(cluster, fork.mirror_id, "down")
+        return format_drive(cluster, fork.mirror_id)
+
+    fork.continue_on_outdated_targets()
+    fork.return_current_targets()
+    assert_refused(stop_and_format(), "it has diverged replicas")
+    fork.return_current_targets()
+    cluster.run("cluster", "delete-diverged-replicas")
+    assert stop_and_format().returncode == 0
 
 
 def test_operator_serves_either_history_and_deletes_the_other(fork):
