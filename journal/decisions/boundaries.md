@@ -23,6 +23,7 @@ test: a faulty and a harmless history look the same to every process, and neithe
 |---|---|
 | An unrecognized byte relay on an exclusive export is handled by `--nbd-peers relay`. | An option is no fix. An error serves, as it does on shared exports, so it must be the default for every unknown program. |
 | The same for a relay that ends while idle, before the next attach | A new export name serves, as it does for a recognized relay. |
+| The same for a relay that ended under release 1.1.0 is handled by an upgrade step. | Renaming every inherited export at its next attach would serve. That breaks the fixed URIs of all upgraded nodes, so it is not done, and the case stays a known issue. |
 | An operator's salvage is final for blocks whose map page was unreadable. | Keeping the sources serves, and destroys nothing. |
 | A map page without a witness may be an image, so its blocks are lost. | That justifies a read error, but not freeing the page. |
 
