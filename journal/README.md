@@ -99,6 +99,7 @@ One file for each component, and one section for each defect: symptom, cause, fi
 Reviews, simulator searches and measurements, with what they found.
 
 - [Review of the checks' exemptions](checks/exemption-review.md)
+- [Review of the checks that changed for 1.2.0](checks/changed-checks-1.2.0.md)
 - [The search for a clean million seeds](checks/failing-seeds.md)
 - [Independent check](checks/independent-check.md)
 - [Check of the metadata, resend and lease rules](checks/metadata-and-resends.md)
