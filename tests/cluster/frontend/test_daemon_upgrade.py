@@ -12,6 +12,7 @@ import nbd
 import pytest
 
 from frontend_support import Daemon, connect_nbd, run_program
+from harness.known_issue import expect_defect, known_issue
 from harness.machine import TWINBLOCK, wait_until
 from harness.releases import PREVIOUS_TWINBLOCK, needs_previous_release
 from nvme_queue_support import connect_queues, serve_nvme
@@ -114,16 +115,18 @@ def test_client_interrupted_before_the_upgrade_reaches_no_later_writable_export(
 
 
 @pytest.mark.parametrize(
-    ("relay_name", "exits_before_upgrade", "restart_kind", "expected_block"),
+    ("relay_name", "exits_before_upgrade", "restart_kind"),
     [
-        pytest.param("relay", True, "planned", OLD_BLOCK, id="not promised"),
-        pytest.param("socat", True, "planned", NEW_BLOCK, id="recognized relay"),
-        pytest.param("relay", False, "planned", NEW_BLOCK, id="exit after the upgrade"),
-        pytest.param("relay", True, "crash", NEW_BLOCK, id="upgrade after a crash"),
+        pytest.param(
+            "relay", True, "planned", id="missed exit", marks=known_issue("the export keeps its name")
+        ),
+        pytest.param("socat", True, "planned", id="recognized relay"),
+        pytest.param("relay", False, "planned", id="exit after the upgrade"),
+        pytest.param("relay", True, "crash", id="upgrade after a crash"),
     ],
 )
 def test_old_write_reaches_a_later_export_only_if_the_previous_release_missed_its_relay(
-    cluster, relay_name, exits_before_upgrade, restart_kind, expected_block
+    cluster, relay_name, exits_before_upgrade, restart_kind
 ):
     """Release 1.1.0 records the idle exit of a relay with an unknown name as that of a direct client."""
     daemon = Daemon(cluster)
@@ -140,7 +143,8 @@ def test_old_write_reaches_a_later_export_only_if_the_previous_release_missed_it
     if exits_before_upgrade:
         upgrade_daemon(daemon, restart_kind)
     block = read_after_late_write(daemon, "volume")
-    assert block == expected_block
+    with expect_defect():
+        assert block == NEW_BLOCK
 
 
 @pytest.mark.parametrize("restart_kind", ["planned", "crash"])
