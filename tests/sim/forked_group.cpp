@@ -259,6 +259,19 @@ class ForkedGroup final : public Extension {
     std::ignore = run_command(request);
   }
 
+  // A detach fails while no manager leads. A fence then fails too, and the targets must restart.
+  void end_attachments() {
+    pb::AdminRequest request;
+    request.mutable_fence_node()->set_volume_name(kVolumeName);
+    request.mutable_fence_node()->set_node_name(process_->get_name());
+    if (run_command(request).is_ok()) return;
+    for (TargetNode* target : diverged_.targets) {
+      target->crash();
+      target->start();
+    }
+    simulation_.run_for(5s);
+  }
+
   // The operator chooses either history, and the other one stays on its drives.
   void set_aside_history(bool chooses_first_history) {
     if (!is_metadata_erased_) served_group_ = damage_.get_stored_group(block_.segment.group_id);
@@ -275,6 +288,10 @@ class ForkedGroup final : public Extension {
       if (std::ranges::any_of(target->disks, has_replica)) recovery.add_set_aside(target->get_name());
     }
     Status status = run_command(request);
+    if (status.get_message().find("detach or fence") != std::string::npos) {
+      end_attachments();
+      status = run_command(request);
+    }
     if (status.is_ok()) status = retry_with_statements([this] { return check_served_generation(); }, false);
     if (!status.is_ok())
       return context_.report_violation("healing",
