@@ -1035,3 +1035,18 @@ One more term after a recovery, and long term numbers.
   stricter unit test showed that the group still did not serve. The change was not kept.
 - **Second fix:** In seed 20000030337 the unused epoch ended a rebuild, and the source was destroyed. The recovered record listed the finished copy as `syncing`,
   so its install did not end the dispute. C1 includes `syncing` replicas, so the install of any member now counts. The seed and `DisputedPromotionTest` pass.
+
+## Volume records of two histories
+
+Four defects were suspected from reading the recovery code, and all four reproduce on real processes. The tests are in
+`tests/cluster/metadata/test_forked_volume_records.py`, and the first in `test_partly_forked_volume.py`.
+
+| Defect | Cause | State |
+|---|---|---|
+| After `--set-aside`, a volume with one forked and one unforked group reads blocks of both histories. | The choice is per group, and the unforked group has only the writes of the side that served it. | Expected failure. A refusal would make the other history of the forked groups unreadable. |
+| An unknown volume is restored and reads zeros, after a drain has moved its groups to the second drives of the shards with its diverged replicas. That also happens after `delete-diverged-replicas`, when the status advises the recovery. | `has_replica_without` and `ForkedVolumes` take a shard's descriptor as proof that each of its replicas has the blocks. | Expected failure. The inventory has to name the replicas that hold each volume. |
+| The range of a set-aside resize reads zeros after a drain and a switch back. | `set_aside_unused_groups` protects only the groups that no recovered volume uses. A copy of a shared group follows the chosen record, which lacks the extent. | Expected failure. Blocking those copies would stop the rebuilds of the other volumes. |
+| After a restore of the metadata and both of its targets, a new volume got volume id 1 and group 1 in epoch 1, like a volume on two newer, absent targets. When they returned, `recover-metadata` reported one volume, and the replicas of the other were deleted. | Both ids are counters in the metadata. Neither group record has an epoch gap, so each passes for an ancestor of the other. | Partly fixed: the recovery refuses two volume UUIDs with one id. |
+
+The refusal needs both descriptors. If the new volume has been deleted, its recorded deletion also deletes the absent one (expected failure).
+Equal group ids from a resize in either history are not detected either; that was not run. A complete fix needs ids that restored metadata cannot issue again.

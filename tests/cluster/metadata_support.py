@@ -4,7 +4,7 @@ import shutil
 
 from harness.machine import wait_until
 from library_support import READ_ONLY
-from recovery_support import BLOCK_SIZE, copy_sparse_file, make_block, open_volume
+from recovery_support import BLOCK_SIZE, copy_sparse_file, erase_metadata, make_block, open_volume
 
 
 def write_block(cluster, label):
@@ -83,3 +83,29 @@ def restore_drive_image(cluster, target_id):
     """Also reboots the host of the stopped target."""
     copy_sparse_file(cluster.work_directory / f"{target_id}.image", cluster.get_drive_path(target_id))
     erase_target_counters(cluster, target_id)
+
+
+def force_recovery_without(cluster, former_id, absent_ids):
+    """Loses the metadata and `absent_ids`, and continues on the replicas of the stopped `former_id`."""
+    target_ids = set(cluster.list_process_ids("target"))
+    remaining_ids = sorted(target_ids - set(absent_ids))
+    kill_simultaneously(cluster, "manager-1", *(target_ids - {former_id}))
+    erase_metadata(cluster)
+    start_processes(cluster, "manager-1", *remaining_ids)
+    wait_for_running_targets(cluster, len(remaining_ids))
+    cluster.run("cluster", "recover-metadata", allow_missing_targets=True)
+    wait_for_running_targets(cluster, len(remaining_ids))
+    cluster.run("cluster", "confirm-metadata", accept_unproven_groups=True)
+    # This ends the wait of 60 s for the absent mirrors.
+    for target_id in absent_ids:
+        cluster.run("target", "drain", target_id, timeout=1, check=False)
+    cluster.wait_until_healthy()
+    return remaining_ids
+
+
+def connect_all_targets(cluster):
+    def count_connected_targets():
+        return sum(target["state"] != "down" for target in cluster.get_status()["targets"])
+
+    cluster.start()
+    wait_until(lambda: count_connected_targets() == len(cluster.list_process_ids("target")), "the targets")

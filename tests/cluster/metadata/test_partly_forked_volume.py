@@ -1,8 +1,8 @@
-"""A volume of which most groups have forked within one epoch."""
+"""A volume of which only some groups have forked, or most within one epoch."""
 
-from harness.machine import wait_until
-from metadata_support import kill_simultaneously, start_processes, wait_for_running_targets
-from recovery_support import BLOCK_SIZE, MIB, erase_metadata, make_block, open_volume
+from harness.known_issue import expect_defect, known_issue
+from metadata_support import connect_all_targets, force_recovery_without, wait_for_running_targets
+from recovery_support import BLOCK_SIZE, MIB, make_block, open_volume
 
 VOLUME_BYTES = 64 * MIB
 OFFSETS = range(0, VOLUME_BYTES, 61 * BLOCK_SIZE)  # A prime stride reaches every group.
@@ -19,10 +19,6 @@ def read_labels(cluster):
         return {handle.pread(BLOCK_SIZE, offset_bytes).decode().split(":")[0] for offset_bytes in OFFSETS}
 
 
-def count_connected_targets(cluster):
-    return sum(target["state"] != "down" for target in cluster.get_status()["targets"])
-
-
 def test_set_aside_serves_no_mixture_of_two_histories(start_cluster):
     cluster = start_cluster(targets=3, groups_per_volume=16, drive_size="256M")
     cluster.create_volume("data", VOLUME_BYTES)
@@ -34,20 +30,10 @@ def test_set_aside_serves_no_mixture_of_two_histories(start_cluster):
     cluster.wait_until_healthy()
     write_label(cluster, "current")
 
-    kill_simultaneously(cluster, "manager-1", "target-2", "target-3", "target-4")
-    erase_metadata(cluster)
-    start_processes(cluster, "manager-1", "target-1", "target-2")
-    wait_for_running_targets(cluster, 2)
-    cluster.run("cluster", "recover-metadata", allow_missing_targets=True)
-    wait_for_running_targets(cluster, 2)
-    cluster.run("cluster", "confirm-metadata", accept_unproven_groups=True)
-    # This ends the wait of 60 s for the absent mirrors.
-    cluster.run("target", "drain", "target-3", "target-4", timeout=1, check=False)
-    cluster.wait_until_healthy()
+    force_recovery_without(cluster, "target-1", ["target-3", "target-4"])
     write_label(cluster, "outdated")
 
-    cluster.start()
-    wait_until(lambda: count_connected_targets(cluster) == 4, "the targets")
+    connect_all_targets(cluster)
     result = cluster.run("cluster", "recover-metadata", set_aside="target-1,target-2")
     assert "mix both histories" not in result.stdout
     wait_for_running_targets(cluster, 4)
@@ -55,3 +41,30 @@ def test_set_aside_serves_no_mixture_of_two_histories(start_cluster):
     cluster.run("cluster", "confirm-drives")
     cluster.wait_until_healthy()
     assert read_labels(cluster) == {"current"}
+
+
+@known_issue("--set-aside mixes two histories if only some groups of a volume have forked")
+def test_set_aside_serves_no_mixture_if_one_group_has_not_forked(start_cluster):
+    cluster = start_cluster(targets=4, groups_per_volume=2, drive_size="4G")
+    cluster.create_volume("data", VOLUME_BYTES)
+    write_label(cluster, "initial")
+    former_id = cluster.get_replica_targets("data", 0)[0]
+    cluster.start(targets=5, drive_size="4G")
+    wait_for_running_targets(cluster, 5)
+    cluster.kill(former_id)
+    cluster.wait_until_removed(former_id, "data")
+    cluster.wait_until_healthy()
+    current_ids = cluster.get_replica_targets("data", 0)
+    assert len(cluster.show_volume("data")["groups"]) == 2
+    assert set(current_ids).isdisjoint(cluster.get_replica_targets("data", 1))
+    write_label(cluster, "current")
+
+    outdated_ids = force_recovery_without(cluster, former_id, current_ids)
+    write_label(cluster, "outdated")
+
+    connect_all_targets(cluster)
+    cluster.run("cluster", "recover-metadata", set_aside=",".join(outdated_ids))
+    cluster.wait_until_healthy()
+    labels = read_labels(cluster)
+    with expect_defect():
+        assert len(labels) == 1, labels
