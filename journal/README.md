@@ -61,21 +61,21 @@ One file for each design decision, with its options, figures and failed attempts
 - [Running the full deployment](decisions/scale-test.md)
 - [Shared writes: token round, seal or one round trip](decisions/shared-writes.md)
 - [Logs, DNS and peers that do not read](decisions/side-channels.md)
-- [An optional wait after a site reboot](decisions/site-reboot-confirmation.md)
 - [The front ends in the simulator](decisions/simulated-front-ends.md)
 - [Checking the recovery invariants in the simulator](decisions/simulated-invariants.md)
 - [A simulator oracle without exemptions](decisions/simulator-oracle.md)
 - [Cluster simulator](decisions/simulator.md)
+- [An optional wait after a site reboot](decisions/site-reboot-confirmation.md)
 - [Slow targets and partial partitions](decisions/slow-targets.md)
 - [Space with overcommit](decisions/space.md)
 - [Store layout](decisions/store-layout.md)
-- [Version lists and received versions in drive format 3](decisions/version-lists.md)
 - [Store write path and background work](decisions/store-write-path.md)
 - [Live upgrades from the previous release only](decisions/supported-upgrades.md)
 - [Admission, gates and flow control in the target](decisions/target-admission.md)
 - [The duration of `scripts/test`](decisions/test-duration.md)
 - [Damaged last commits and unreadable blocks](decisions/torn-blocks.md)
 - [Lost commits, old metadata and other undetectable faults](decisions/undetectable-faults.md)
+- [Version lists and received versions in drive format 3](decisions/version-lists.md)
 - [Waiting and batching](decisions/waiting-and-batching.md)
 - [Where a write spends its time](decisions/write-path-profile.md)
 
@@ -98,11 +98,11 @@ One file for each component, and one section for each defect: symptom, cause, fi
 
 Reviews, simulator searches and measurements, with what they found.
 
-- [Review of the checks' exemptions](checks/exemption-review.md)
 - [Review of the checks that changed for 1.2.0](checks/changed-checks-1.2.0.md)
+- [Review of the checks' exemptions](checks/exemption-review.md)
 - [The search for a clean million seeds](checks/failing-seeds.md)
+- [Independent check of drive format 3, salvage and the upgrade from 1.1.0](checks/format-3-and-salvage.md)
 - [Independent check](checks/independent-check.md)
 - [Check of the metadata, resend and lease rules](checks/metadata-and-resends.md)
-- [Independent check of drive format 3, salvage and the upgrade from 1.1.0](checks/format-3-and-salvage.md)
 - [How release 1.0.0 was measured](checks/release-measurements.md)
 - [Review of the first release](checks/release-review.md)

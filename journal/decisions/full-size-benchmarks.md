@@ -36,3 +36,50 @@ Commit `c43babb4` has all of this, and applies to release 1.1.0 with `git cherry
   difference in the first row is that, and no gain.
 - With default striping only depth 2 meets the limit, at 4 sends per write against 0.44.
 - The quick form takes three minutes, not the intended two.
+
+## After drive format 3
+
+A second series compared 1.1.0 with `a619c89f`, which adds version lists, the logged received set, fair shares and the request pipeline. B3 was 5% to 7% lower,
+inside the ranges. B4's p99 was 46 ms (34 to 51) against 26 (23 to 44), and its p50 9.2 ms (4.6 to 19) against 0.75 (0.59 to 4.6). B4 runs near saturation, so a few
+percent of CPU time could explain that. The host also took more time from each of those three runs. No profile has separated the two.
+
+## The former method's figures
+
+Release 1.0.0 in plain text, with small volumes. The scenarios `unstriped` and `dedicated` no longer exist.
+
+| | Measure | Result | Goal | Met |
+|---|---|---|---|---|
+| B3 | Best IOPS with p99 at most 300 µs on 18 cores, open loop | Skewed 250k in all runs; uniform 250k (250k to 350k) | 0.7x SPDK RAID-1 | **No**; see [SPDK](#spdk) |
+| | The same, closed loop | 380k (331k to 387k) | 0.7x SPDK RAID-1 | In 2 of 3 runs; see [SPDK](#spdk) |
+| B4 | 1,200 nodes, 100,000 replica writes/s per target | p50 89 µs (76 to 121), p99 721 µs (336 to 22,544), 4.0 cores per target | p99 under 300 µs, 4 cores | **No** |
+| | The same at half the load | p50 57 µs (55 to 68), p99 203 µs (192 to 541) | | |
+| B9 | Longest stall at B4's load, target killed | 197 ms (149 to 649), no errors | 0.5 s | In 2 of 3 runs |
+| | The same, target frozen | 1.34 s (1.28 to 1.60), no errors | 2 s | Yes |
+
+Each volume is striped over 8 groups, so every client talks to every target and few messages share a send. With
+`groups_per_volume = 1` and two volumes per client (`bench/run unstriped`), the best rate with uniform traffic is 500k
+(400k to 550k) in an open loop and 680k (673k to 827k) in a closed one. That setting limits a volume to the speed of one drive.
+
+B4 runs 4 targets of 10 drives and 4 shards, and 1,200 volumes of 1 MiB, of which 2% are shared by 64 nodes. The nodes
+share 14 cores, so the load generator's queues are part of the latency, and 30 of the 32 cores poll. `open_loop_floor`,
+which has the same threads and connections and no storage logic, also misses the goal on this VM.
+
+| µs | Twinblock | `open_loop_floor` |
+|---|---|---|
+| p50 | 89 (76 to 121) | 55 (52 to 63) |
+| p99 | 721 (336 to 22,544) | 344 (311 to 589) |
+| p99.9 | 9,831 (1,737 to 28,836) | |
+| p99 of the worst volume | 15,335 (5,112 to 51,380) | |
+| p99 at half the load | 203 (192 to 541) | 190 (163 to 442) |
+
+The loops are about 55% busy and have nothing to batch, so one whose virtual core slows down twofold builds a queue of
+milliseconds. A node with a core of its own and 6,700 writes/s, beside that load (`bench/run dedicated`), has a p50 of 74 µs
+(58 to 76) and a p99 of 303 µs (197 to 467).
+
+B4's drives are 12% provisioned. Placement balances the shards of a target only while its drives are not full. With full
+drives, four shards divide ten drives as 3, 3, 2 and 2, so such a target should use `shards = 5`.
+
+| At `5dab82e` | Plain text | Encrypted |
+|---|---|---|
+| B4: p99, ms | 10 (2.2 to 40) | **772** (377 to 1,107) |
+| B4 at half the load: p99, µs | 172 (172 to 410) | 852 (639 to 2,753) |
