@@ -31,6 +31,8 @@ The goal is 1,000,000 new seeds without a failure, a quarter of them with `--des
 | 9d996ef | 135,526 | 5 | 0 |
 | 4765c42 | 356,394 | 7 | 0 |
 | 03e0ff7 | 446,409 | 11 | 1 |
+| 34fd9764 | 300,000 | 14 | 0 |
+| f3a065d5, only `--destroy-data` | 1,599 | 0 | 0 |
 
 The causes of the first four rows are in the entries on the simulator's oracle, the metadata quorum, cloned targets, merges onto
 full drives and unreturned calls. Most failures at a24dcda and 74ae06a came from one regression each. Evictions, the space rules and
@@ -262,3 +264,4 @@ A seed replays only at its commit. The suffix D stands for `--destroy-data`.
 | 72009094D | 06ca9771 | G7 | Mistake of the simulator, as 10500070858D. | monitor fixed in ff3425e5; passes with it |
 | 75008851 | 06ca9771 | G5 | Product bug. An NVMe read that a planned restart had held failed after 10.19 s, because its timeout ended at a 250 ms tick. | the last tick now ends at the timeout; not replayed |
 | 72012770D | 06ca9771 | continuity | Product limit, as 21500108303D. A discard that followed the restart by 0.3 s timed out after 8.75 s. | open; `KnownIssueOfHeldInput` |
+| 30000009171, 30000047406, 30000064096, 30000087214, 31000008167D, 31000030538D, 31000033774D, 31000040852D, 31000047739D, 31000062117D, 31000064046D, 31000076488D, 31000087708D, 31000090637D | 34fd9764 | R12 | Product bug. A salvage filed an acknowledged version as dropped by a fence, so no acceptance could return it. The version was unsettled on its source, usually a restored image, and older than the reports from which it was absent. Eight were traced; the others have the same message. | fixed in 43f5d0fe; all pass at 34fd9764 with only that fix; `PreservedVersionsTest.Report*` |
