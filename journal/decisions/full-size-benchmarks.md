@@ -49,8 +49,8 @@ Release 1.0.0 in plain text, with small volumes. The scenarios `unstriped` and `
 
 | | Measure | Result | Goal | Met |
 |---|---|---|---|---|
-| B3 | Best IOPS with p99 at most 300 µs on 18 cores, open loop | Skewed 250k in all runs; uniform 250k (250k to 350k) | 0.7x SPDK RAID-1 | **No**; see [SPDK](#spdk) |
-| | The same, closed loop | 380k (331k to 387k) | 0.7x SPDK RAID-1 | In 2 of 3 runs; see [SPDK](#spdk) |
+| B3 | Best IOPS with p99 at most 300 µs on 18 cores, open loop | Skewed 250k in all runs; uniform 250k (250k to 350k) | 0.7x SPDK RAID-1 | **No**; see [SPDK](../../docs/reference/performance.md#spdk) |
+| | The same, closed loop | 380k (331k to 387k) | 0.7x SPDK RAID-1 | In 2 of 3 runs; see [SPDK](../../docs/reference/performance.md#spdk) |
 | B4 | 1,200 nodes, 100,000 replica writes/s per target | p50 89 µs (76 to 121), p99 721 µs (336 to 22,544), 4.0 cores per target | p99 under 300 µs, 4 cores | **No** |
 | | The same at half the load | p50 57 µs (55 to 68), p99 203 µs (192 to 541) | | |
 | B9 | Longest stall at B4's load, target killed | 197 ms (149 to 649), no errors | 0.5 s | In 2 of 3 runs |
