@@ -1824,3 +1824,13 @@ so their records stay. `tests/cluster/test_libnbd_clients.py` shows both cases.
 [whose resend](front-end.md#an-nbd-server-in-front-of-an-export-was-taken-for-the-client) would replace another node's write. That case is an expected failure.
 
 The first rule missed the same shell as `python3 -m nbd`, which a further tester noticed. The test now covers both commands.
+
+## Discards fail after a pause and a planned restart
+
+**Open.** The independent `failover` scenario failed in one of three runs: "successor-nbd did not resume unharmed".
+
+**Reproduction.** Start exclusive NBD recorders, pause their daemons for 11 s, wait 2 s, send SIGUSR1, and keep the load running. In two such rounds, 64 of 80
+exports failed requests. The inspected ones were discards, from just after the first restart, each logged as repeating "a write of a lost connection".
+
+**Cause.** Not found: why records count as those of a lost connection. The suspects are the classification of the recorder as a possible relay, and the peer kind
+and records that a planned restart saves. The first guess, a timeout that counted the pause, was wrong: the errors take milliseconds.
