@@ -1827,10 +1827,15 @@ The first rule missed the same shell as `python3 -m nbd`, which a further tester
 
 ## Discards fail after a pause and a planned restart
 
-**Open.** The independent `failover` scenario failed in one of three runs: "successor-nbd did not resume unharmed".
+**Symptom.** The independent `failover` scenario failed in one of three runs: "successor-nbd did not resume unharmed".
 
 **Reproduction.** Start exclusive NBD recorders, pause their daemons for 11 s, wait 2 s, send SIGUSR1, and keep the load running. In two such rounds, 64 of 80
 exports failed requests. The inspected ones were discards, from just after the first restart, each logged as repeating "a write of a lost connection".
 
-**Cause.** Not found: why records count as those of a lost connection. The suspects are the classification of the recorder as a possible relay, and the peer kind
-and records that a planned restart saves. The first guess, a timeout that counted the pause, was wrong: the errors take milliseconds.
+**Cause.** The recorder is a possible relay with several connections. A write counts as lost for each relayed connection that opened after it. A planned
+restart did not save that order, and assumed that every later connection had opened after all unconfirmed writes of an earlier one. The pause had no part in it.
+Wrong guesses: a timeout that counted the pause, and the saved peer kind.
+
+**Fix.** The restart saves each session's number, and the count of opened sessions at each write.
+
+**Test.** `test_concurrent_connections_of_a_relay_may_repeat_a_write_after_a_planned_restart`.

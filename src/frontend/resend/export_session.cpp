@@ -204,24 +204,33 @@ void ExportSession::save_state(pb::SessionState& state) const {
     const std::vector<std::string>& arguments = peer_process_->get_emulator_arguments();
     state.mutable_emulator_arguments()->Assign(arguments.begin(), arguments.end());
   }
-  for (const WriteTable::Entry& entry : answered_writes_) {
-    state.add_write_indexes(entry.index);
-    if (entry.is_observed_only_by_session) state.add_session_observed_indexes(entry.index);
+  state.set_session_number(session_number_);
+  state.set_opened_session_count(export_->opened_session_count_);
+  for (const WriteTable::EntryList* entries : {&answered_writes_, &held_writes_}) {
+    for (const WriteTable::Entry& entry : *entries) {
+      state.add_write_indexes(entry.index);
+      state.add_write_opened_session_counts(entry.opened_session_count);
+      if (entry.is_observed_only_by_session) state.add_session_observed_indexes(entry.index);
+    }
   }
-  for (const WriteTable::Entry& entry : held_writes_) state.add_write_indexes(entry.index);
 }
 
 void ExportSession::restore_state(const pb::SessionState& state) {
-  ++export_->opened_session_count_;
+  export_->opened_session_count_ = std::max(export_->opened_session_count_, state.opened_session_count()) + 1;
+  if (state.session_number() != 0) session_number_ = state.session_number();
   access_generation_ = state.access_generation();
   ignores_delivery_ |= state.reuses_cookies() && !trusts_delivery();
   if (may_resend_on_other_session()) remaining_resend_time_ = kOpenSessionResendTime;
   ++reply_count_;
-  for (const uint32_t index : state.write_indexes()) {
+  for (int position = 0; position < state.write_indexes_size(); ++position) {
+    const uint32_t index = state.write_indexes(position);
     WriteTable::Entry* entry = writes_.adopt_entry(index);
     if (entry == nullptr) continue;
     entry->session = this;
-    entry->opened_session_count = session_number_;  // Sessions resume in the order of their connects.
+    // Release 1.1.0 has saved no counts. Sessions resume in the order of their connects.
+    entry->opened_session_count = position < state.write_opened_session_counts_size()
+                                      ? state.write_opened_session_counts(position)
+                                      : session_number_;
     entry->is_observed_only_by_session = std::ranges::count(state.session_observed_indexes(), index) > 0;
     entry->client_id = client_id_;
     entry->reply_number = reply_count_;

@@ -274,3 +274,21 @@ def test_export_that_no_earlier_client_can_reach_inherits_no_record(daemon):
     export_name = daemon.attach("volume")["nbd_export"]
     assert export_name != "volume"
     assert PipelinedNbdClient(daemon.socket_path, export_name).write_bytes(OLD_BLOCK) == 0
+
+
+@pytest.mark.parametrize("is_concurrent", [True, False])
+def test_concurrent_connections_of_a_relay_may_repeat_a_write_after_a_planned_restart(cluster, is_concurrent):
+    daemon = Daemon(cluster, extra_arguments=["--nbd-peers", "relay"])
+    daemon.attach(cluster.create_volume("volume"))
+    first = PipelinedNbdClient(daemon.socket_path)
+    if is_concurrent:
+        second = PipelinedNbdClient(daemon.socket_path)
+    assert first.write_bytes(OLD_BLOCK) == 0
+    if not is_concurrent:
+        second = PipelinedNbdClient(daemon.socket_path)
+    assert second.read_bytes() == OLD_BLOCK
+    assert second.write_bytes(NEW_BLOCK) == 0
+    for _ in range(2):
+        daemon.restart("planned")
+    assert second.write_bytes(OLD_BLOCK) == (0 if is_concurrent else errno.EIO)
+    assert first.read_bytes() == (OLD_BLOCK if is_concurrent else NEW_BLOCK)
