@@ -45,3 +45,21 @@ restore of an image. A new export name does not help, because the old client sel
 Linux splits a direct write from an unaligned buffer at sector boundaries, so only 4,096-byte sectors keep a block atomic. They are now the default.
 The senders apply it, because the commands of 1.1.0 send 0 for an explicit 512. A program that was built with the header of 1.1.0 gets the new default
 too: keeping 512 for it would keep the torn blocks, and `volume update --sector-size` is the way back.
+
+## Several connections behind a relay
+
+Linux resends on another open connection after a timeout. If a relay hides the close of the first, the daemon sees what a client without any fault can
+send: A on one connection, a read, B, and A on the other.
+
+| Option | Result |
+|---|---|
+| Count every unconfirmed write of another relayed connection as lost | Fault-free clients get `EIO`. A planned restart did this by mistake, and 64 of 80 recorders failed discards. |
+| Wait for evidence from the first connection | An idle client sends none. |
+| **Do not offer `NBD_FLAG_CAN_MULTI_CONN` to a possible relay of a writable export** | Linux refuses a second connection without the flag, and QEMU uses one. `nbdcopy` behind a relay loses its parallel connections. |
+
+The prototype had rejected the last option because separate clients race too. But separate clients do not resend each other's writes.
+
+## Relays that release 1.1.0 missed
+
+That release recorded the idle exit of an unknown relay like that of fio. An upgrade step that asked operators to stop such clients was no fix. Renaming every
+inherited export would break each fixed URI. The daemon now renames only those for which 1.1.0 recorded a close without `NBD_CMD_DISC`.

@@ -12,7 +12,6 @@ import nbd
 import pytest
 
 from frontend_support import Daemon, connect_nbd, run_program
-from harness.known_issue import expect_defect, known_issue
 from harness.machine import TWINBLOCK, wait_until
 from harness.releases import PREVIOUS_TWINBLOCK, needs_previous_release
 from nvme_queue_support import connect_queues, serve_nvme
@@ -117,15 +116,13 @@ def test_client_interrupted_before_the_upgrade_reaches_no_later_writable_export(
 @pytest.mark.parametrize(
     ("relay_name", "exits_before_upgrade", "restart_kind"),
     [
-        pytest.param(
-            "relay", True, "planned", id="missed exit", marks=known_issue("the export keeps its name")
-        ),
+        pytest.param("relay", True, "planned", id="missed exit"),
         pytest.param("socat", True, "planned", id="recognized relay"),
         pytest.param("relay", False, "planned", id="exit after the upgrade"),
         pytest.param("relay", True, "crash", id="upgrade after a crash"),
     ],
 )
-def test_old_write_reaches_a_later_export_only_if_the_previous_release_missed_its_relay(
+def test_write_behind_a_relay_of_the_previous_release_reaches_no_later_export(
     cluster, relay_name, exits_before_upgrade, restart_kind
 ):
     """Release 1.1.0 records the idle exit of a relay with an unknown name as that of a direct client."""
@@ -142,9 +139,7 @@ def test_old_write_reaches_a_later_export_only_if_the_previous_release_missed_it
     wait_until(lambda: "exiting with status" in proxy.stderr_path.read_text(), "the exit of the relay")
     if exits_before_upgrade:
         upgrade_daemon(daemon, restart_kind)
-    block = read_after_late_write(daemon, "volume")
-    with expect_defect():
-        assert block == NEW_BLOCK
+    assert read_after_late_write(daemon, "volume") == NEW_BLOCK
 
 
 @pytest.mark.parametrize("restart_kind", ["planned", "crash"])

@@ -4,6 +4,7 @@ import re
 import subprocess
 from pathlib import Path
 
+import nbd
 import pytest
 
 from frontend_support import Daemon, run_program
@@ -120,3 +121,26 @@ def test_resend_of_qemu_behind_a_relay_replaces_no_write(cluster, exit_stack, mo
     reject_with_reset(f"sport {client_port}")
     assert b"write failed: Input/output error" in qemu.communicate(timeout=120)[0]
     assert has_pattern(uri, NEW_PATTERN)
+
+
+@pytest.mark.parametrize("program", ["socat", "nbdkit"])
+@pytest.mark.parametrize("mode", ["exclusive", "shared", "read-only"])
+def test_writer_behind_a_relay_gets_one_connection(cluster, mode, program):
+    """Linux would resend on a second connection, and the relay could hide the close of the first."""
+    daemon, uri = attach_volume(cluster, mode)
+    start_relay(cluster, daemon, program)
+    assert get_multi_connection_flags(uri) == {True}
+    assert get_multi_connection_flags(f"nbd://127.0.0.1:{PORT}/volume") == {mode == "read-only"}
+
+
+def get_multi_connection_flags(uri):
+    """Returns the flags of NBD_OPT_INFO and NBD_OPT_GO."""
+    handle = nbd.NBD()
+    handle.set_opt_mode(True)
+    handle.connect_uri(uri)
+    handle.opt_info()
+    flags = {handle.can_multi_conn()}
+    handle.opt_go()
+    flags.add(handle.can_multi_conn())
+    handle.shutdown()
+    return flags

@@ -30,12 +30,13 @@ Result<pb::DaemonState> save_and_load(const pb::DaemonState& state) {
 }
 
 TEST(SavedStateTest, UntrackedClientOfAnEndedExportCountsAsInterrupted) {
-  for (const bool is_tracked : {false, true}) {
+  for (const auto& [version, is_tracked] : {std::pair(2U, false), {2U, true}, {kDaemonStateVersion, true}}) {
     pb::DaemonState state = make_untracked_state();
+    state.set_format_version(version);
     state.set_tracks_lost_clients(is_tracked);
     const pb::DaemonState loaded = *save_and_load(state);
     for (const char* name : {"volume", ""})
-      EXPECT_EQ(loaded.nbd_name_restrictions().at(name).allows_writes(), is_tracked);
+      EXPECT_EQ(loaded.nbd_name_restrictions().at(name).allows_writes(), version == kDaemonStateVersion);
   }
 }
 
