@@ -43,9 +43,12 @@ void append_hash_entries(std::span<const uint32_t> hashes, std::vector<LogEntry>
     HashArray values{};
     std::copy_n(hashes.begin() + index, std::min(values.size(), hashes.size() - index), values.begin());
     const auto fields = std::bit_cast<HashFields>(values);
-    entries.push_back(LogEntry::from_run(
-        EntryKind::kSettle, {kHashGroupId, fields.segment_index, fields.layer_id},
-        {.block_count = 1, .version = fields.version, .checksum = fields.checksum, .flags = kRunZero}));
+    entries.push_back({{kHashGroupId, fields.segment_index, fields.layer_id},
+                       {.payload = 1,
+                        .entry_kind = to_integer(EntryKind::kSettle),
+                        .version = fields.version,
+                        .checksum = fields.checksum,
+                        .flags = kRunZero}});
   }
 }
 
@@ -54,7 +57,7 @@ std::vector<HashedEntry> list_data_extents(std::span<const LogEntry> entries) {
   size_t hashed_count = 0;
   for (size_t index = 0; index < entries.size(); index += get_entry_length(entries[index])) {
     const LogEntry& entry = entries[index];
-    if (entry.is_write() && entry.extent.has_data()) extents.push_back({entry.extent});
+    if (is_write(entry.get_kind()) && entry.extent.has_data()) extents.push_back({entry.extent});
     if (!is_hash_entry(entry)) continue;
     const HashFields fields{entry.segment.index, entry.extent.checksum, entry.segment.layer_id,
                             entry.extent.version};

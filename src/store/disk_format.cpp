@@ -69,30 +69,6 @@ Result<Superblock> decode_superblock(ByteSpan bytes) {
   return superblock;
 }
 
-std::vector<LogEntry> encode_record_change(const RecordChange& change) {
-  const auto& [key, value] = change;
-  const LogEntry header = LogEntry::make_record_header(
-      value ? EntryKind::kPutRecord : EntryKind::kEraseRecord, key.size(), value ? value->size() : 0);
-  std::vector<LogEntry> entries(get_entry_length(header));
-  entries.front() = header;
-  const auto value_start =
-      std::ranges::copy(to_bytes(key), std::as_writable_bytes(std::span(entries).subspan(1)).begin()).out;
-  if (value) std::ranges::copy(to_bytes(*value), value_start);
-  return entries;
-}
-
-std::optional<RecordChange> decode_record_change(std::span<const LogEntry> entries) {
-  const LogEntry& header = entries.front();
-  TWINBLOCK_CHECK(header.is_record_change());
-  if (get_entry_length(header) > entries.size()) return std::nullopt;
-  const std::string_view text = to_text(std::as_bytes(entries.first(get_entry_length(header)).subspan(1)));
-  if (header.get_key_size_bytes() > text.size()) return std::nullopt;
-  RecordChange change{std::string(text.substr(0, header.get_key_size_bytes()))};
-  if (header.get_kind() == EntryKind::kPutRecord)
-    change.value = text.substr(header.get_key_size_bytes(), header.get_value_size_bytes());
-  return change;
-}
-
 uint32_t compute_record_checksum(const RecordHeader& header, std::span<const LogEntry> entries) {
   return compute_crc32c(std::as_bytes(entries),
                         compute_crc32c(get_object_bytes(header).subspan(sizeof(header.checksum))));

@@ -8,7 +8,7 @@ namespace {
 KeptPage describe_page(const LostLeaf& lost) { return {lost.get_range(), get_page_tag(lost.leaf.digest)}; }
 
 // Needs no pin: the checksums reject the page and its blocks if a checkpoint reuses their space meanwhile.
-Task<> append_page_runs(StoreState& state, std::span<const HashedEntry> extents, BlockRun requested,
+Task<> append_page_runs(MapState& state, std::span<const HashedEntry> extents, BlockRun requested,
                         RunBuffer& result) {
   for (uint32_t block = requested.first_block;
        block < requested.get_end_block() && result.runs.size() < kMaxDataBlockCount;) {
@@ -35,7 +35,7 @@ Task<> append_page_runs(StoreState& state, std::span<const HashedEntry> extents,
 
 }  // namespace
 
-std::vector<KeptPage> list_lost_pages(StoreState& state, GroupId group_id) {
+std::vector<KeptPage> list_lost_pages(MapState& state, GroupId group_id) {
   std::vector<KeptPage> pages;
   if (state.counters.damaged_page_count == 0 && state.map.get_lost_pages().leaves.empty()) return pages;
   for (const LostLeaf& lost : state.list_lost_leaves(group_id)) pages.push_back(describe_page(lost));
@@ -43,7 +43,7 @@ std::vector<KeptPage> list_lost_pages(StoreState& state, GroupId group_id) {
   return pages;
 }
 
-Task<Status> read_lost_page(StoreState& state, KeptPage page, RunList blocks, RunBuffer& result) {
+Task<Status> read_lost_page(MapState& state, KeptPage page, RunList blocks, RunBuffer& result) {
   result = {};
   const std::vector<LostLeaf> leaves = state.list_lost_leaves(page.range.segment.group_id);
   if (const auto lost = std::ranges::find(leaves, page, describe_page); lost != leaves.end()) {

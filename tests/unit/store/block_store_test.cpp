@@ -61,6 +61,18 @@ TEST_F(BlockStoreTest, ConcurrentWritesShareOneDurableWriteAndReadNothing) {
   EXPECT_EQ(disk->statistics.sync_count, before.sync_count);
 }
 
+TEST_F(BlockStoreTest, StartedWritesAreDurableAfterOneWait) {
+  const auto try_start_write = [&](const WriteRequest& request) {
+    return store->try_start_write(kSegment, to_span(request.runs), request.data);
+  };
+  write({0, 1, 5});
+  EXPECT_FALSE(try_start_write({0, 1, 4}));
+  EXPECT_TRUE(try_start_write({1, 1, 6}) && try_start_write({2, 1, 7}));
+  EXPECT_TRUE(simulation.run_task(store->wait_for_started_writes()).is_ok());
+  restart();
+  EXPECT_TRUE(has_block(0, 5) && has_block(1, 6) && has_block(2, 7));
+}
+
 TEST_F(BlockStoreTest, ColdReadTakesTwoDeviceReads) {
   write_and_checkpoint();
   const uint64_t initial_count = disk->statistics.read_count;

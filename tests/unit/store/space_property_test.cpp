@@ -31,7 +31,7 @@ Task<> run_operations(BlockStore& store, Load& load, Random random) {
       const uint8_t flags = (choice < 100 ? kRunZero : 0) | (choice % 8 == 0 ? kRunUnsettled : 0);
       const WriteRequest request(block, 1 + random.draw_below(load.max_write_block_count),
                                  ++load.last_version, flags);
-      const auto write_class = static_cast<WriteClass>(random.draw_below(3));
+      const WriteClass write_class = draw_write_class(random);
       status = (co_await store.write(segment, to_span(request.runs), request.data, write_class)).get_status();
     }
     if (!status.is_ok() && status.get_code() != ErrorCode::kNoSpace) load.error = status.get_message();

@@ -22,6 +22,11 @@ inline void set_default_property_parameters() {
 #endif
 }
 
+inline WriteClass draw_write_class(Random& random) {
+  return std::array{WriteClass::kForeground, WriteClass::kRepair, WriteClass::kBackground}.at(
+      random.draw_below(3));
+}
+
 // The content is a function of the block and the version.
 inline Buffer make_block(uint32_t block, uint64_t version) {
   Buffer data(kBlockSize);
