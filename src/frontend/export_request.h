@@ -38,6 +38,7 @@ class ExportRequest final : private WriteGuard {
   // As in Attachment, except that an empty range is allowed. A write that may be a resend, and cannot be
   // applied again, fails with kIoError.
   Task<Status> read(uint64_t offset_bytes, MutableByteSpan data);
+  Task<Status> get_block_status(ByteRange range, BlockStatus& result);
   Task<Status> write(uint64_t offset_bytes, ByteSpan data);
   Task<Status> write_zeroes(uint64_t offset_bytes, uint64_t size_bytes);
   // The ranges run concurrently, so that one IO timeout covers them all. Returns the first error.
@@ -56,7 +57,10 @@ class ExportRequest final : private WriteGuard {
   Status admit_write(const Write& write);
   Task<Status> execute_write(Write write);
   Task<Status> execute_delayed_write(Write write, OperationGate::Operation& operation, bool is_resend);
-  Task<Status> execute_read(ByteRange range, MutableByteSpan data, OperationGate::Operation& operation);
+  // These fill `block_status` unless it is null, and `data` otherwise.
+  Task<Status> run_read(ByteRange range, MutableByteSpan data, BlockStatus* block_status);
+  Task<Status> execute_read(ByteRange range, MutableByteSpan data, BlockStatus* block_status,
+                            OperationGate::Operation& operation);
   Task<Status> execute_new_write(const Write& write, const OperationGate::Operation& operation);
   Duration get_used_time(const ByteRange& range, const CancelledRequests::Attempt& attempt) const;
   Task<Status> limit_duration(Task<Status> task, Duration elapsed);

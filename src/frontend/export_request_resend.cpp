@@ -1,7 +1,7 @@
 // The IO of a resend (F5). ResendDetector has the rules.
 #include "base/simulation_hooks.h"
 #include "frontend/export_request.h"
-#include "frontend/task_errors.h"
+#include "io/task_errors.h"
 #include "io/task_scope.h"
 
 namespace twinblock {

@@ -6,6 +6,7 @@
 #include "base/bytes.h"
 #include "base/ids.h"
 #include "base/status.h"
+#include "client/io/block_status.h"
 #include "client/io/io_timeout.h"
 #include "client/io/write_options.h"
 #include "io/environment.h"
@@ -83,10 +84,9 @@ class Attachment {
   // Fails with kFenced if a fence was reported to anyone before this call. Takes one round trip.
   virtual Task<Status> check_attachment() { return flush(); }
 
-  // Returns up to `max_count` blocks that have data, in time that depends on the stored data and not on the
-  // size of the volume. Concurrent writes may be missing.
-  virtual Task<Result<std::vector<uint64_t>>> list_data_blocks(size_t /*max_count*/) {
-    co_return Status(ErrorCode::kInvalidArgument, "this attachment has no block map");
+  // Takes one round trip, and reads no data. Without a block map, the whole range counts as data.
+  virtual Task<Result<BlockStatus>> get_block_status(ByteRange range) {
+    co_return BlockStatus{{range}, range.get_end()};
   }
 
   // Fills in the ids and the idempotency key of `request`.

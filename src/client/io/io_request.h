@@ -5,7 +5,7 @@
 
 namespace twinblock {
 
-enum class IoKind : uint8_t { kRead, kWrite, kWriteZeroes, kCompareAndWrite };
+enum class IoKind : uint8_t { kRead, kBlockStatus, kWrite, kWriteZeroes, kCompareAndWrite };
 
 // One application request. See Attachment for the limits, and for how long the buffers must stay valid.
 struct IoRequest {
@@ -17,8 +17,10 @@ struct IoRequest {
   MutableByteSpan output;  // kRead. Optional for kCompareAndWrite, which fills it after a miscompare.
   WriteOptions options;
 
-  bool is_write() const { return kind != IoKind::kRead; }
-  uint64_t get_transfer_bytes() const { return kind == IoKind::kWriteZeroes ? 0 : size_bytes; }
+  bool is_write() const { return kind != IoKind::kRead && kind != IoKind::kBlockStatus; }
+  uint64_t get_transfer_bytes() const {
+    return kind == IoKind::kWriteZeroes || kind == IoKind::kBlockStatus ? 0 : size_bytes;
+  }
 };
 
 }  // namespace twinblock

@@ -72,8 +72,8 @@ class VolumeAttachment final : public Attachment {
     return queue_.run_request(
         {IoKind::kCompareAndWrite, offset_bytes, data.size(), data, expected, current, options});
   }
-  Task<Result<std::vector<uint64_t>>> list_data_blocks(size_t max_count) override {
-    return queue_.list_data_blocks(max_count);
+  Task<Result<BlockStatus>> get_block_status(ByteRange range) override {
+    return queue_.get_block_status(range);
   }
 
  private:

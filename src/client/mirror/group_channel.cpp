@@ -29,19 +29,28 @@ Task<Status> GroupChannel::read(const IoContext& io, BlockRange range, size_t of
   co_return copy_read_result(result, range, offset_bytes, output);
 }
 
-Task<Status> GroupChannel::read_metadata(const IoContext& io, BlockRange range, RunBuffer& result) {
+Task<Status> GroupChannel::read_nonzero_runs(const IoContext& io, BlockRange range, RunBuffer& result) {
   for (;;) {
+    if (!rollback_guard_.admits_io())
+      TWINBLOCK_CO_RETURN_IF_ERROR(co_await rollback_guard_.verify_replicas(io));
     const EpochContext context(io, *group_);
     ReplicaViews views;
     ReplicaFanOut fan_out(context, range, &views);
-    if (context.members.in_sync == 0) {
-      fan_out.wait_for_next_epoch();
+    if (context.members.is_serving) {
+      fan_out.send(context.members.all, Opcode::kRead, ReadMode::kMetadata);
     } else {
-      fan_out.send(to_mask(context.members.get_lock_owner()), Opcode::kRead, ReadMode::kMetadata);
+      fan_out.wait_for_next_epoch();
     }
-    Status status = co_await fan_out;
-    if (status.is_ok()) result = std::move(views[context.members.get_lock_owner()].content);
-    if (status.get_code() != ErrorCode::kStaleEpoch) co_return status;
+    const Status status = co_await fan_out;
+    if (status.get_code() == ErrorCode::kStaleEpoch) continue;
+    TWINBLOCK_CO_RETURN_IF_ERROR(status);
+    result.covered_block_count = clip_to_coverage(range, views, context.members).block_count;
+    for (const ReplicaView& view : views) {
+      std::ranges::copy_if(view.content.runs, std::back_inserter(result.runs), [](const BlockRun& run) {
+        return run.has_data() || (run.flags & (kRunUnsettled | kRunLost | kRunSuspect | kRunDamaged)) != 0;
+      });
+    }
+    co_return Status();
   }
 }
 

@@ -24,8 +24,8 @@ class GroupChannel {
 
   MirrorGroup& get_group() const { return *group_; }
 
-  // Reads the runs of a prefix of `range` from one in_sync replica.
-  Task<Status> read_metadata(const IoContext& io, BlockRange range, RunBuffer& result);
+  // For a prefix of `range`, returns the runs of every replica that are not settled zeros. They may overlap.
+  Task<Status> read_nonzero_runs(const IoContext& io, BlockRange range, RunBuffer& result);
   // `output` is the part of `range` that starts at `offset_bytes`, and touches each of its blocks.
   Task<Status> read(const IoContext& io, BlockRange range, size_t offset_bytes, MutableByteSpan output);
   // Empty data discards the range.

@@ -1,4 +1,5 @@
-// The NBD wire format: fixed newstyle negotiation and simple replies. Integers are big-endian.
+// The NBD wire format: fixed newstyle negotiation, and simple and structured replies. Integers are
+// big-endian.
 #pragma once
 
 #include <boost/endian/arithmetic.hpp>
@@ -15,6 +16,7 @@ constexpr uint64_t kOptionMagic = 0x49484156454f5054;
 constexpr uint64_t kOptionReplyMagic = 0x3e889045565a9;
 constexpr uint32_t kRequestMagic = 0x25609513;
 constexpr uint32_t kReplyMagic = 0x67446698;
+constexpr uint32_t kChunkMagic = 0x668e33ef;
 
 enum HandshakeFlag : uint16_t { kFixedNewstyle = 1, kNoZeroes = 2 };
 
@@ -24,12 +26,16 @@ enum Option : uint32_t {
   kOptionList = 3,
   kOptionInfo = 6,
   kOptionGo = 7,
+  kOptionStructuredReply = 8,
+  kOptionListMetaContext = 9,
+  kOptionSetMetaContext = 10,
 };
 
 enum OptionReplyType : uint32_t {
   kReplyAck = 1,
   kReplyServer = 2,
   kReplyInfo = 3,
+  kReplyMetaContext = 4,
   kReplyUnsupported = 0x80000001,
   kReplyInvalid = 0x80000003,
   kReplyUnknownExport = 0x80000006,
@@ -48,9 +54,22 @@ enum TransmissionFlag : uint16_t {
   kSendFastZero = 1 << 11,
 };
 
-enum Command : uint16_t { kRead = 0, kWrite = 1, kDisconnect = 2, kFlush = 3, kTrim = 4, kWriteZeroes = 6 };
+enum Command : uint16_t {
+  kRead = 0,
+  kWrite = 1,
+  kDisconnect = 2,
+  kFlush = 3,
+  kTrim = 4,
+  kWriteZeroes = 6,
+  kBlockStatus = 7
+};
 
-enum CommandFlag : uint16_t { kFlagFua = 1 << 0, kFlagNoHole = 1 << 1, kFlagFastZero = 1 << 4 };
+enum CommandFlag : uint16_t {
+  kFlagFua = 1 << 0,
+  kFlagNoHole = 1 << 1,
+  kFlagOneExtent = 1 << 3,
+  kFlagFastZero = 1 << 4
+};
 
 enum Error : uint32_t {
   kSuccess = 0,
@@ -115,5 +134,31 @@ struct Reply {
   big_uint64_t cookie;
 };
 static_assert(sizeof(Reply) == 16);
+
+enum ChunkType : uint16_t { kChunkNone = 0, kChunkData = 1, kChunkBlockStatus = 5, kChunkError = 0x8001 };
+
+struct ChunkHeader {
+  big_uint32_t magic = kChunkMagic;
+  big_uint16_t flags = 1;  // The last chunk of its reply.
+  big_uint16_t type;
+  big_uint64_t cookie;
+  big_uint32_t size_bytes;
+};
+static_assert(sizeof(ChunkHeader) == 20);
+
+struct ChunkError {
+  big_uint32_t error;
+  big_uint16_t message_length = 0;
+};
+
+// This server's id for "base:allocation", its only metadata context.
+constexpr uint32_t kAllocationContextId = 0;
+
+enum ExtentState : uint32_t { kExtentData = 0, kExtentZeroHole = 3 };
+
+struct Extent {
+  big_uint32_t size_bytes;
+  big_uint32_t state;
+};
 
 }  // namespace twinblock::nbd

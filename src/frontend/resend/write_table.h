@@ -7,6 +7,7 @@
 #include <span>
 #include <vector>
 
+#include "base/byte_range.h"
 #include "base/bytes.h"
 #include "base/status.h"
 #include "io/environment.h"
@@ -14,17 +15,6 @@
 namespace twinblock {
 
 class ExportSession;
-
-struct ByteRange {
-  uint64_t offset_bytes = 0;
-  uint64_t size_bytes = 0;
-
-  uint64_t get_end() const { return offset_bytes + size_bytes; }
-  bool contains(const ByteRange& other) const {
-    return offset_bytes <= other.offset_bytes && other.get_end() <= get_end();
-  }
-  bool operator==(const ByteRange& other) const = default;
-};
 
 // A write whose reply the client is not known to have received. An array of these is part of the daemon's
 // saved state.

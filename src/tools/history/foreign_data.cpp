@@ -6,21 +6,22 @@
 namespace twinblock::history {
 namespace {
 
-// The size of a first listing, so that a large volume of an application is refused without a complete one.
-constexpr size_t kSampleBlockCount = 1 << 20;
-
-Task<Status> check_blocks(Attachment& attachment, std::vector<uint64_t> blocks) {
+Task<Status> check_range(Attachment& attachment, ByteRange range) {
   const pb::VolumeRecord volume = attachment.get_volume_state().volume();
-  std::ranges::sort(blocks);
-  for (std::span rest(blocks); !rest.empty();) {
-    size_t block_count = 1;
-    while (block_count < std::min<size_t>(rest.size(), kStripeUnitBlockCount) &&
-           rest[block_count] == rest.front() + block_count)
-      ++block_count;
-    Buffer data(block_count * kBlockSize);
-    TWINBLOCK_CO_RETURN_IF_ERROR(co_await attachment.read(rest.front() * kBlockSize, data));
-    for (size_t index = 0; index < block_count * kSectorCount; ++index) {
-      const SectorAddress address{volume.volume_id(), rest.front() * kSectorCount + index};
+  Buffer data;
+  for (uint64_t offset_bytes = range.offset_bytes; offset_bytes < range.get_end();
+       offset_bytes += data.size()) {
+    data.resize(std::min<uint64_t>(range.get_end() - offset_bytes, kStripeUnitBlockCount * kBlockSize));
+    const Status status = co_await attachment.read(offset_bytes, data);
+    // An unreadable block has no data to protect, but its neighbors may.
+    if (status.get_code() == ErrorCode::kDataLoss) {
+      for (size_t position = 0; data.size() > kBlockSize && position < data.size(); position += kBlockSize)
+        TWINBLOCK_CO_RETURN_IF_ERROR(co_await check_range(attachment, {offset_bytes + position, kBlockSize}));
+      continue;
+    }
+    TWINBLOCK_CO_RETURN_IF_ERROR(status);
+    for (size_t index = 0; index < data.size() / kSectorSize; ++index) {
+      const SectorAddress address{volume.volume_id(), offset_bytes / kSectorSize + index};
       if (identify_sector(address, ByteSpan(data).subspan(index * kSectorSize, kSectorSize)) != kCorruptValue)
         continue;
       co_return make_error(
@@ -29,17 +30,18 @@ Task<Status> check_blocks(Attachment& attachment, std::vector<uint64_t> blocks) 
           "volumes, so create a new one",
           volume.name(), address.sector_index * kSectorSize);
     }
-    rest = rest.subspan(block_count);
   }
   co_return Status();
 }
 
 Task<Status> check_data_blocks(Attachment& attachment) {
-  for (const size_t max_count : {kSampleBlockCount, std::numeric_limits<size_t>::max()}) {
-    const auto blocks = co_await attachment.list_data_blocks(max_count);
-    if (!blocks.is_ok()) co_return blocks.get_status();
-    TWINBLOCK_CO_RETURN_IF_ERROR(co_await check_blocks(attachment, *blocks));
-    if (blocks->size() < max_count) break;
+  const uint64_t size_bytes = attachment.get_volume_state().volume().size_bytes();
+  for (uint64_t offset_bytes = 0; offset_bytes < size_bytes;) {
+    const auto status = co_await attachment.get_block_status({offset_bytes, size_bytes - offset_bytes});
+    if (!status.is_ok()) co_return status.get_status();
+    for (const ByteRange& range : status->data_ranges)
+      TWINBLOCK_CO_RETURN_IF_ERROR(co_await check_range(attachment, range));
+    offset_bytes = status->end_bytes;
   }
   co_return Status();
 }
