@@ -16,6 +16,7 @@ test: a faulty and a harmless history look the same to every process, and neithe
 | A remote NVMe host abandons a write, its close is delayed, and another host writes before the keep-alive deadline. | The first host still waits. | No process knows of the close. Only a round trip to every host for each write could tell, and a host can abandon the write just after that too. |
 | An operator falsely states that a drive has no owner. | The statement is true, and the owner is dead. | A paused owner equals a dead one, and a dead one's drive must be usable again. |
 | A write that a dead host had queued reaches a moved drive. | The drive corrupts that sector. | Only the device could refuse it. Persistent reservations would, where the device has them; files and loop devices have none. Checksums detect it, and it costs one copy. |
+| A 1.1.0 target takes the drive of a rebooting target, and stalls in a write before the drive's records or the metadata name it. | The owner restarts under 1.1.0, gets as far, and reboots. | The nonce's owner id hashes an inode number that the reboot has erased, and 1.1.0 records nothing else. The second target may never have registered, so there is nobody to wait for, and a reboot needs no operator. It has acknowledged no write, and starts none after it sees the new lease. It costs one copy. |
 
 ## Arguments that do not hold
 

@@ -33,9 +33,17 @@ They have no name. At first any target took one after 3 s, which left the defect
 | Use only the drive's target list | Only two drives of a shard store it, and it can be stale after a move. |
 | Recover the store in memory, and find the group record that has the drive's last incarnation | Chosen. Without such a record, the host id must match, and no record may name another owner. It costs a second log replay, once. |
 
-Two cases still have only the takeover request. One is a drive that no record assigns, between targets with equal host ids; it holds no activated replica.
-In the other, a 1.1.0 target has taken the drive from its recorded owner, and stalls before its first commit, or with equal host ids before a record names it.
-It has served no write from that drive.
+That rule let a target take a drive without replicas from a stalled owner with the same host id, although the manager knew the owner.
+
+| Option | Result |
+|---|---|
+| Treat each drive without such a record as moved | Built first. A rebooted cluster without volumes, or whose targets had last started without a manager, never served: the leader accepts no move before the drives verify its metadata. |
+| Compare the nonce's owner id with that of a drive that has a record | A target may have no such drive. |
+| The leader names the target's own drives at its registration, before the metadata is verified | Chosen, in addition to the drive's records, which guard against restored metadata. If the metadata is lost too, such drives need `drive release-lease`. |
+
+The reboot test had claimed to cover drives without replicas, but its volume had a replica on every drive.
+
+A 1.1.0 target that takes the drive and stalls before a record or the metadata names it is a [boundary](boundaries.md).
 
 ## What remains
 

@@ -9,21 +9,22 @@
 
 namespace twinblock {
 
-bool is_last_owner(const std::map<std::string, std::string>& records, const std::string& drive_uuid,
-                   const std::string& target_name, uint32_t host_id) {
+LastOwner identify_last_owner(const std::map<std::string, std::string>& records,
+                              const std::string& drive_uuid, const std::string& target_name,
+                              uint32_t host_id) {
   const Result<DriveRecords> decoded_records = decode_records(records);
   const auto history_record = records.find(kHistoryKey);
   pb::IncarnationHistory history;
   if (!decoded_records.is_ok() || history_record == records.end() ||
       !history.ParseFromString(history_record->second) || history.starts().empty())
-    return false;
+    return LastOwner::kOtherTarget;
 
   bool has_other_owner = false;
   for (const StoredReplica& stored : decoded_records->replicas) {
     const pb::Replica* replica = find_replica(stored.report.active_record(), drive_uuid);
     if (replica == nullptr) continue;
     if (replica->incarnation() == history.starts().rbegin()->incarnation())
-      return replica->target_name() == target_name;
+      return replica->target_name() == target_name ? LastOwner::kThisTarget : LastOwner::kOtherTarget;
     has_other_owner |= replica->target_name() != target_name;
   }
   const pb::TargetList target_list = decode_target_list(records);
@@ -32,7 +33,8 @@ bool is_last_owner(const std::map<std::string, std::string>& records, const std:
     has_other_owner |=
         target.name() != target_name && std::ranges::count(target.drive_checksums(), drive_checksum) > 0;
   }
-  return !has_other_owner && history.host().has_value() && history.host().value() == host_id;
+  const bool is_same_host = history.host().has_value() && history.host().value() == host_id;
+  return is_same_host && !has_other_owner ? LastOwner::kUnrecorded : LastOwner::kOtherTarget;
 }
 
 }  // namespace twinblock

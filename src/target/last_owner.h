@@ -7,10 +7,14 @@
 
 namespace twinblock {
 
+enum class LastOwner : uint8_t { kThisTarget, kUnrecorded, kOtherTarget };
+
 // Whether `target_name`, now on `host_id`, was the last target to open the store that has `records`. A group
-// record with the last incarnation decides. Without one, that incarnation must have run on `host_id`, and no
-// record may assign the drive to another target. Malformed records prove nothing.
-bool is_last_owner(const std::map<std::string, std::string>& records, const std::string& drive_uuid,
-                   const std::string& target_name, uint32_t host_id);
+// record with the last incarnation decides. Without one the result is kUnrecorded, if that incarnation ran on
+// `host_id`, which containers share, and no record assigns the drive to another target. Malformed records
+// count as those of another target.
+LastOwner identify_last_owner(const std::map<std::string, std::string>& records,
+                              const std::string& drive_uuid, const std::string& target_name,
+                              uint32_t host_id);
 
 }  // namespace twinblock

@@ -37,20 +37,27 @@ std::vector<MediumClaims::Claim> MediumClaims::list_claims(const std::string& dr
 
 // The target's own lease may be from before a reboot. No manager is asked about it, because after a power
 // loss the managers need the drives first.
-Task<Status> MediumClaims::check_remote_holder(Environment& environment, Drive& drive, std::string drive_uuid,
-                                               std::string target_name, StoreOptions store_options) {
+Task<MediumClaims::HolderCheck> MediumClaims::check_remote_holder(Environment& environment, Drive& drive,
+                                                                  std::string drive_uuid,
+                                                                  std::string target_name,
+                                                                  StoreOptions store_options) {
   const std::optional<LeaseHolder> holder = co_await read_lease_holder(drive, host_locks_, target_name);
-  if (!holder || holder->is_local || holder->target_name == target_name) co_return Status();
+  HolderCheck check;
+  if (!holder || holder->is_local || holder->target_name == target_name) co_return check;
   if (holder->target_name.empty()) {
     const auto records = co_await read_store_records(environment, drive, store_options);
-    if (records.is_ok() && is_last_owner(*records, drive_uuid, target_name, drive.get_hardware_ids().host_id))
-      co_return Status();
+    const LastOwner owner = records.is_ok() ? identify_last_owner(*records, drive_uuid, target_name,
+                                                                  drive.get_hardware_ids().host_id)
+                                            : LastOwner::kOtherTarget;
+    if (owner == LastOwner::kThisTarget) co_return check;
+    check.may_be_own_lease = owner == LastOwner::kUnrecorded;
   }
-  co_return make_error(
-      ErrorCode::kBusy,
-      "it has the lease of {}, which may still use it; it opens once the manager accepts the "
-      "move, or after `twinblock drive release-lease`",
-      holder->describe_target());
+  check.status =
+      make_error(ErrorCode::kBusy,
+                 "it has the lease of {}, which may still use it; it opens once the manager accepts the "
+                 "move, or after `twinblock drive release-lease`",
+                 holder->describe_target());
+  co_return check;
 }
 
 Task<Result<LeasedDrive*>> MediumClaims::claim_medium(Environment& environment, std::unique_ptr<Drive>& drive,

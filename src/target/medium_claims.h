@@ -26,13 +26,18 @@ class MediumClaims {
   // Excludes other openings of drives with one UUID. It must not outlive its MediumClaims.
   using UuidLock = std::shared_ptr<void>;
 
+  struct HolderCheck {
+    Status status;
+    bool may_be_own_lease = false;  // Nothing on the drive names the holder, or excludes this target.
+  };
+
   explicit MediumClaims(HostLocks& host_locks) : host_locks_(host_locks) {}
 
   // The empty UUID stands for all blank drives.
   Task<UuidLock> lock_uuid(Environment& environment, std::string drive_uuid);
   // Fails with kBusy if a target with another name, on another host, may hold the lease. It writes nothing.
-  Task<Status> check_remote_holder(Environment& environment, Drive& drive, std::string drive_uuid,
-                                   std::string target_name, StoreOptions store_options);
+  Task<HolderCheck> check_remote_holder(Environment& environment, Drive& drive, std::string drive_uuid,
+                                        std::string target_name, StoreOptions store_options);
   // Fails with kAlreadyExists if this or another process has claimed the medium of `drive`. Wraps `drive` in
   // a LeasedDrive, and returns that.
   Task<Result<LeasedDrive*>> claim_medium(Environment& environment, std::unique_ptr<Drive>& drive,

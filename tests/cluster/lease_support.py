@@ -1,7 +1,6 @@
 """A second path from target-2 to the drive of target-1."""
 
 import hashlib
-import shutil
 
 from drive_support import list_drive_states
 from harness.machine import wait_until
@@ -10,6 +9,7 @@ from maintenance_support import get_config_path
 from operations_support import edit_config
 
 TARGET = "target-1"
+SECTOR_SIZE = 512
 
 
 def start_with_second_path(cluster, exit_stack):
@@ -22,7 +22,9 @@ def start_with_second_path(cluster, exit_stack):
 
 def hide_host_locks(cluster):
     """Targets that start afterwards behave as on another host."""
-    shutil.rmtree(cluster.list_commit_counters()[0].parent)
+    directory = cluster.list_commit_counters()[0].parent
+    # The inode number identifies the locks, and that of a removed directory would be reused.
+    directory.rename(directory.with_name(f"hidden-locks-{next(cluster.name_counter)}"))
 
 
 def wait_for_second_state(cluster, state):
@@ -32,9 +34,22 @@ def wait_for_second_state(cluster, state):
     )
 
 
-def hash_drive(cluster):
-    with open(cluster.get_drive_path(TARGET), "rb") as file:
+def list_changed_sectors(old_path, new_path):
+    old_content, new_content = old_path.read_bytes(), new_path.read_bytes()
+    sectors = (
+        (offset, new_content[offset : offset + SECTOR_SIZE])
+        for offset in range(0, len(new_content), SECTOR_SIZE)
+    )
+    return [(offset, data) for offset, data in sectors if not old_content.startswith(data, offset)]
+
+
+def hash_file(path):
+    with open(path, "rb") as file:
         return hashlib.file_digest(file, "md5").digest()
+
+
+def hash_drive(cluster):
+    return hash_file(cluster.get_drive_path(TARGET))
 
 
 def format_second_path(cluster):

@@ -9,18 +9,8 @@ import pytest
 
 from drive_support import find_offset
 from half_write_support import write_to_one_mirror
+from lease_support import list_changed_sectors
 from recovery_support import MIB, check_pattern, copy_sparse_file, make_block, open_volume, write_pattern
-
-SECTOR_SIZE = 512
-
-
-def list_changed_sectors(old_path, new_path):
-    old_content, new_content = old_path.read_bytes(), new_path.read_bytes()
-    sectors = (
-        (offset, new_content[offset : offset + SECTOR_SIZE])
-        for offset in range(0, len(new_content), SECTOR_SIZE)
-    )
-    return [(offset, data) for offset, data in sectors if not old_content.startswith(data, offset)]
 
 
 @pytest.mark.parametrize("restarts_target", [False, True])

@@ -15,8 +15,8 @@ constexpr uint32_t kLastHostId = 10;
 constexpr uint32_t kOtherHostId = 11;
 constexpr const char* kDriveUuid = "drive";
 
-struct LastOwner : testing::Test {
-  LastOwner() {
+struct LastOwnerTest : testing::Test {
+  LastOwnerTest() {
     pb::IncarnationHistory history;
     history.add_starts()->set_incarnation(kEarlierIncarnation);
     history.add_starts()->set_incarnation(kLastIncarnation);
@@ -37,35 +37,35 @@ struct LastOwner : testing::Test {
   std::map<std::string, std::string> records;
 };
 
-TEST_F(LastOwner, RecordOfTheLastIncarnationDecidesOnAnyHost) {
+TEST_F(LastOwnerTest, RecordOfTheLastIncarnationDecidesOnAnyHost) {
   add_replica(1, "earlier", kEarlierIncarnation);
   add_replica(2, "last", kLastIncarnation);
-  EXPECT_TRUE(is_last_owner(records, kDriveUuid, "last", kOtherHostId));
-  EXPECT_FALSE(is_last_owner(records, kDriveUuid, "earlier", kLastHostId));
+  EXPECT_EQ(identify_last_owner(records, kDriveUuid, "last", kOtherHostId), LastOwner::kThisTarget);
+  EXPECT_EQ(identify_last_owner(records, kDriveUuid, "earlier", kLastHostId), LastOwner::kOtherTarget);
 }
 
-TEST_F(LastOwner, EarlierRecordAlsoNeedsTheHostId) {
+TEST_F(LastOwnerTest, EarlierRecordAlsoNeedsTheHostId) {
   add_replica(1, "earlier", kEarlierIncarnation);
-  EXPECT_TRUE(is_last_owner(records, kDriveUuid, "earlier", kLastHostId));
-  EXPECT_FALSE(is_last_owner(records, kDriveUuid, "earlier", kOtherHostId));
-  EXPECT_FALSE(is_last_owner(records, kDriveUuid, "other", kLastHostId));
+  EXPECT_EQ(identify_last_owner(records, kDriveUuid, "earlier", kLastHostId), LastOwner::kUnrecorded);
+  EXPECT_EQ(identify_last_owner(records, kDriveUuid, "earlier", kOtherHostId), LastOwner::kOtherTarget);
+  EXPECT_EQ(identify_last_owner(records, kDriveUuid, "other", kLastHostId), LastOwner::kOtherTarget);
 }
 
-TEST_F(LastOwner, TargetListExcludesOtherTargetsOfTheHost) {
+TEST_F(LastOwnerTest, TargetListExcludesOtherTargetsOfTheHost) {
   pb::TargetList list;
   pb::ListedTarget& target = *list.add_targets();
   target.set_name("listed");
   target.add_drive_checksums(compute_drive_checksum(kDriveUuid));
   records[std::string(kTargetListKey)] = encode_target_list(list, {});
-  EXPECT_TRUE(is_last_owner(records, kDriveUuid, "listed", kLastHostId));
-  EXPECT_FALSE(is_last_owner(records, kDriveUuid, "other", kLastHostId));
+  EXPECT_EQ(identify_last_owner(records, kDriveUuid, "listed", kLastHostId), LastOwner::kUnrecorded);
+  EXPECT_EQ(identify_last_owner(records, kDriveUuid, "other", kLastHostId), LastOwner::kOtherTarget);
 }
 
-TEST_F(LastOwner, UnassignedDriveNeedsAHistoryWithTheHostId) {
-  EXPECT_TRUE(is_last_owner(records, kDriveUuid, "any", kLastHostId));
-  EXPECT_FALSE(is_last_owner(records, kDriveUuid, "any", kOtherHostId));
+TEST_F(LastOwnerTest, UnassignedDriveNeedsAHistoryWithTheHostId) {
+  EXPECT_EQ(identify_last_owner(records, kDriveUuid, "any", kLastHostId), LastOwner::kUnrecorded);
+  EXPECT_EQ(identify_last_owner(records, kDriveUuid, "any", kOtherHostId), LastOwner::kOtherTarget);
   records.erase(kHistoryKey);
-  EXPECT_FALSE(is_last_owner(records, kDriveUuid, "any", kLastHostId));
+  EXPECT_EQ(identify_last_owner(records, kDriveUuid, "any", kLastHostId), LastOwner::kOtherTarget);
 }
 
 }  // namespace
