@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <string_view>
 
@@ -30,7 +31,12 @@ inline pb::GroupRecord make_client_record(pb::GroupRecord group) {
   group.clear_source_histories();
   group.clear_unmirrored_writes();
   group.clear_mirrored_writes();
+  group.clear_retained_segments();
   return group;
+}
+
+inline bool retains_volume(const pb::GroupRecord& group, uint64_t volume_id) {
+  return std::ranges::count(group.retained_segments(), volume_id, &pb::VersionedRange::volume_id) > 0;
 }
 
 inline const pb::Replica* find_replica(const pb::GroupRecord& group, std::string_view drive_uuid) {

@@ -21,6 +21,13 @@ BlockRange get_block_range(GroupId group_id, const pb::VersionedRange& entry) {
           entry.block_count()};
 }
 
+uint32_t get_retained_block_count(const pb::GroupRecord& group, const SegmentId& segment) {
+  for (const pb::VersionedRange& entry : group.retained_segments()) {
+    if (get_block_range(segment.group_id, entry).segment == segment) return entry.block_count();
+  }
+  return 0;
+}
+
 void add_mirrored_writes(VersionedRangeList& list, const VersionedRangeList& ranges) {
   std::set<std::pair<BlockRange, Version>> known_writes;
   for (const pb::VersionedRange& entry : list)

@@ -91,6 +91,7 @@ uint64_t VolumeLayout::get_volume_block(const SegmentId& segment, uint32_t segme
 }
 
 BlockRange VolumeLayout::truncate_range(BlockRange range, uint64_t volume_block_count) const {
+  if (!find_segment(range.segment)) range.block_count = 0;
   const auto offsets = std::views::iota(uint32_t{0}, range.block_count);
   const auto end = std::ranges::partition_point(offsets, [&](uint32_t offset) {
     return get_volume_block(range.segment, range.first_block + offset) < volume_block_count;

@@ -31,7 +31,7 @@ class VolumeLayout {
   std::vector<BlockRange> locate_segment_ranges(uint64_t volume_block, uint64_t block_count) const;
   // The inverse of locate_blocks. Precondition: the segment exists.
   uint64_t get_volume_block(const SegmentId& segment, uint32_t segment_block) const;
-  // Removes the blocks from `volume_block_count` on. Precondition: the segment exists.
+  // Removes the blocks from `volume_block_count` on, and all those of a segment that the volume lacks.
   BlockRange truncate_range(BlockRange range, uint64_t volume_block_count) const;
 
   // Returns the whole range of the segment, if the volume has it in that group.

@@ -72,6 +72,7 @@ class ManagerSession final : public ManagerReporter, private ManagerConnection::
   void release_locks(const VolumeLayout& layout, const std::vector<AttachmentId>& attachment_ids);
   Task<> drain_drive(TargetDrive& drive, uint64_t drain_id);
   void confirm_drained_states();
+  void release_volume_locks(VolumeId volume_id);
   Task<> delete_volume(VolumeId volume_id, std::vector<pb::GroupEpoch> diverged_replicas);
   void apply_record(const pb::GroupRecord& record, bool is_active);
   void delete_replica(const pb::ReplicaDeletion& deletion);

@@ -20,7 +20,11 @@ VolumeTable::Change VolumeTable::apply_state(const pb::VolumeState& state) {
   if (previous == nullptr) volumes_.emplace(volume_id, VolumeEntry{VolumeLayout(state.volume())});
   VolumeEntry& volume = volumes_.at(volume_id);
   if (change.is_descriptor_changed) {
-    if (previous != nullptr) volume.layout = VolumeLayout(state.volume());
+    if (previous != nullptr) {
+      // The record of another history can lack extents of this one.
+      unlink_layout(volume_id, volume.layout);
+      volume.layout = VolumeLayout(state.volume());
+    }
     for (const GroupId group_id : volume.layout.get_group_ids())
       group_volume_ids_[group_id].insert(volume_id);
     *volume.descriptor.mutable_volume() = state.volume();
@@ -67,18 +71,25 @@ void VolumeTable::delete_volume(VolumeId volume_id) {
   // A metadata recovery finds the older ones in the DeletionRecords.
   constexpr size_t kMaxDeletedIdCount = 65536;
   if (deleted_ids_.size() > kMaxDeletedIdCount) deleted_ids_.erase(deleted_ids_.begin());
+  erase_volume(volume_id);
+}
+
+void VolumeTable::erase_volume(VolumeId volume_id) {
   auto node = volumes_.extract(volume_id);
   if (node.empty()) return;
-  for (const GroupId group_id : node.mapped().layout.get_group_ids()) {
+  unlink_layout(volume_id, node.mapped().layout);
+  for (const AttachmentId attachment_id : node.mapped().attachment_ids) erase_attachment(attachment_id);
+}
+
+void VolumeTable::unlink_layout(VolumeId volume_id, const VolumeLayout& layout) {
+  for (const GroupId group_id : layout.get_group_ids()) {
     std::set<VolumeId>& volume_ids = group_volume_ids_[group_id];
     volume_ids.erase(volume_id);
     if (volume_ids.empty()) group_volume_ids_.erase(group_id);
   }
-  const VolumeLayout& layout = node.mapped().layout;
   for (const BlockRange& range : layout.locate_segment_ranges(0, layout.get_block_count())) {
     segment_block_counts_.erase(range.segment);
   }
-  for (const AttachmentId attachment_id : node.mapped().attachment_ids) erase_attachment(attachment_id);
 }
 
 void VolumeTable::erase_attachment(AttachmentId attachment_id) {

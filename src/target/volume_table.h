@@ -51,6 +51,8 @@ class VolumeTable final : public VolumeCatalog {
   // manager that has rebuilt its metadata, and restores the volume.
   Change apply_state(const pb::VolumeState& state);
   void delete_volume(VolumeId volume_id);
+  // The volume is then as unknown as before its first state.
+  void erase_volume(VolumeId volume_id);
 
   const VolumeEntry* find_volume(VolumeId volume_id) const;
   AttachmentEntry* find_attachment(AttachmentId attachment_id) {
@@ -74,6 +76,7 @@ class VolumeTable final : public VolumeCatalog {
 
  private:
   uint32_t look_up_block_count(const SegmentId& segment);
+  void unlink_layout(VolumeId volume_id, const VolumeLayout& layout);
   void erase_attachment(AttachmentId attachment_id);
 
   std::map<VolumeId, VolumeEntry> volumes_;

@@ -4,6 +4,15 @@
 #include "protocol/volume_layout.h"
 
 namespace twinblock::manager {
+namespace {
+
+pb::VolumeRecord replace_layout(pb::VolumeRecord volume, const pb::ReplicaLayout& layout) {
+  volume.set_size_bytes(layout.size_bytes());
+  *volume.mutable_extents() = layout.extents();
+  return volume;
+}
+
+}  // namespace
 
 ForkedVolumes::ForkedVolumes(const ShardInventories& shards,
                              const std::map<uint32_t, pb::StoredGroup>& groups,
@@ -34,10 +43,49 @@ std::span<const ForkedVolumes::ReportedReplica> ForkedVolumes::list_replicas(Gro
   return entry->second;
 }
 
+const pb::ReplicaLayout* ForkedVolumes::find_replica_layout(const ReportedReplica& replica,
+                                                            uint64_t volume_id) const {
+  const auto descriptor = descriptors_.find({replica.shard_id, volume_id});
+  if (descriptor == descriptors_.end()) return nullptr;
+  for (const pb::ReplicaLayout& layout : descriptor->second->replica_layouts()) {
+    for (const pb::GroupEpoch& entry : layout.replicas()) {
+      if (entry.group_id() == replica.report->group_id() && entry.drive_uuid() == replica.drive_uuid)
+        return &layout;
+    }
+  }
+  return nullptr;
+}
+
+bool ForkedVolumes::is_excluded(const ReportedReplica& replica, uint64_t volume_id) const {
+  const pb::ReplicaLayout* layout = find_replica_layout(replica, volume_id);
+  return layout != nullptr && layout->extents().empty() &&
+         !retains_volume(replica.report->active_record(), volume_id);
+}
+
+bool ForkedVolumes::has_excluded_replica(const pb::VolumeRecord& volume) const {
+  return std::ranges::any_of(VolumeLayout(volume).get_group_ids(), [&](GroupId group_id) {
+    return std::ranges::any_of(list_replicas(group_id), [&](const ReportedReplica& replica) {
+      return is_excluded(replica, volume.volume_id());
+    });
+  });
+}
+
+void ForkedVolumes::restore_layout(pb::VolumeRecord& volume) const {
+  for (const VolumeLayout layout(volume); const GroupId group_id : layout.get_group_ids()) {
+    if (!unused_histories_.contains(to_integer(group_id))) continue;
+    for (const ReportedReplica& replica : list_replicas(group_id)) {
+      const pb::ReplicaLayout* own_layout = find_replica_layout(replica, volume.volume_id());
+      if (own_layout == nullptr || own_layout->extents().empty()) continue;
+      volume = replace_layout(volume, *own_layout);
+      return;
+    }
+  }
+}
+
 const pb::VolumeState* ForkedVolumes::find_descriptor(const ReportedReplica& replica,
                                                       uint64_t volume_id) const {
   const auto entry = descriptors_.find({replica.shard_id, volume_id});
-  if (entry == descriptors_.end()) return nullptr;
+  if (entry == descriptors_.end() || is_excluded(replica, volume_id)) return nullptr;
   const auto is_replica = [&](const pb::GroupEpoch& kept) {
     return kept.group_id() == replica.report->group_id() && kept.drive_uuid() == replica.drive_uuid &&
            kept.epoch() == replica.report->installed_epoch();
@@ -59,7 +107,8 @@ ForkOutcome ForkedVolumes::decide_outcome(const pb::VolumeRecord& volume, bool h
     for (const ReportedReplica& replica : list_replicas(group_id)) {
       const pb::VolumeState* descriptor = find_descriptor(replica, volume.volume_id());
       if (descriptor == nullptr) {
-        is_complete = false;
+        is_complete &= retains_volume(replica.report->active_record(), volume.volume_id()) &&
+                       !has_recorded_deletion && !kept_volume_ids_.contains(volume.volume_id());
       } else if (unused_histories_.contains(to_integer(group_id)) || !descriptor->kept_replicas().empty()) {
         has_survived_in_fork = true;
       }
@@ -67,6 +116,14 @@ ForkOutcome ForkedVolumes::decide_outcome(const pb::VolumeRecord& volume, bool h
   }
   if (has_recorded_deletion && !has_survived_in_fork) return ForkOutcome::kDeleted;
   return is_complete ? ForkOutcome::kRestored : ForkOutcome::kUnknown;
+}
+
+bool ForkedVolumes::has_segment(const SegmentId& segment) const {
+  const auto replicas = list_replicas(segment.group_id);
+  return !unused_histories_.contains(to_integer(segment.group_id)) && !replicas.empty() &&
+         std::ranges::all_of(replicas, [&](const ReportedReplica& replica) {
+           return find_descriptor(replica, to_integer(segment.get_volume_id())) != nullptr;
+         });
 }
 
 bool ForkedVolumes::are_forked_groups_serving(const pb::VolumeRecord& volume) const {
@@ -83,16 +140,31 @@ bool has_unused_history(const pb::VolumeRecord& volume, const UnusedHistories& u
   });
 }
 
-std::set<uint32_t> list_groups_of_set_aside_volumes(const ShardInventories& shards) {
-  std::set<uint32_t> group_ids;
+std::map<SegmentId, uint32_t> list_set_aside_segments(const ShardInventories& shards) {
+  std::map<SegmentId, uint32_t> block_counts;
+  const auto add_segments = [&](const pb::VolumeRecord& volume) {
+    const VolumeLayout layout(volume);
+    for (const BlockRange& range : layout.locate_segment_ranges(0, layout.get_block_count()))
+      block_counts[range.segment] = std::max(block_counts[range.segment], range.block_count);
+  };
   for (const auto& [id, shard] : shards) {
     for (const pb::VolumeState& descriptor : shard.volumes->volume_inventory()) {
-      if (descriptor.state_version() != kSetAsideVersion) continue;
-      for (const pb::VolumeExtent& extent : descriptor.volume().extents())
-        group_ids.insert(extent.group_ids().begin(), extent.group_ids().end());
+      if (descriptor.state_version() == kSetAsideVersion) add_segments(descriptor.volume());
+      for (const pb::ReplicaLayout& layout : descriptor.replica_layouts())
+        add_segments(replace_layout(descriptor.volume(), layout));
     }
   }
-  return group_ids;
+  return block_counts;
+}
+
+Status check_retained_segment_count(int segment_count) {
+  // They must fit in the record of a replica.
+  constexpr int kMaxSegmentCount = 256;
+  if (segment_count <= kMaxSegmentCount) return {};
+  return make_error(ErrorCode::kBusy,
+                    "a group would have to keep {} segments of the set-aside history, and the limit is {}; "
+                    "choose that history, or take out its drives",
+                    segment_count, kMaxSegmentCount);
 }
 
 }  // namespace twinblock::manager

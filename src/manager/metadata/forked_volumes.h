@@ -20,7 +20,13 @@ class ForkedVolumes {
 
   // Whether one of its groups has two histories, or diverged replicas have kept it through a deletion.
   bool is_forked(const pb::VolumeRecord& volume) const;
+  // Gives `volume` the layout of the chosen history, if the other one has replaced its descriptor.
+  void restore_layout(pb::VolumeRecord& volume) const;
+  // Whether a descriptor shows that an in_sync replica has never held the volume.
+  bool has_excluded_replica(const pb::VolumeRecord& volume) const;
   ForkOutcome decide_outcome(const pb::VolumeRecord& volume, bool has_recorded_deletion) const;
+  // Whether the chosen history of its group has the blocks of a set-aside `segment`.
+  bool has_segment(const SegmentId& segment) const;
   // Otherwise its attachments may have used the other history.
   bool are_forked_groups_serving(const pb::VolumeRecord& volume) const;
 
@@ -32,7 +38,9 @@ class ForkedVolumes {
   };
 
   std::span<const ReportedReplica> list_replicas(GroupId group_id) const;
-  // Null unless the replica has the blocks of the volume.
+  const pb::ReplicaLayout* find_replica_layout(const ReportedReplica& replica, uint64_t volume_id) const;
+  bool is_excluded(const ReportedReplica& replica, uint64_t volume_id) const;
+  // Null unless the descriptor shows that the replica has the blocks of the volume.
   const pb::VolumeState* find_descriptor(const ReportedReplica& replica, uint64_t volume_id) const;
 
   const UnusedHistories& unused_histories_;
@@ -42,6 +50,8 @@ class ForkedVolumes {
 };
 
 bool has_unused_history(const pb::VolumeRecord& volume, const UnusedHistories& unused_histories);
-std::set<uint32_t> list_groups_of_set_aside_volumes(const ShardInventories& shards);
+// Returns the block count of each segment that a volume has in a set-aside history.
+std::map<SegmentId, uint32_t> list_set_aside_segments(const ShardInventories& shards);
+Status check_retained_segment_count(int segment_count);
 
 }  // namespace twinblock::manager

@@ -29,6 +29,7 @@ struct RecoveredMetadata {
   std::vector<pb::StoredDrive> missed_sources;     // A salvage has to wait for these drives (R5).
   std::vector<std::string> forked_volume_names;    // Those in a group with an unused history.
   std::vector<std::string> renames;                // Each is "OLD to NEW".
+  int max_retained_segment_count = 0;              // Of one group.
 };
 
 // The mutations erase the records with `old_keys` that they do not write again.

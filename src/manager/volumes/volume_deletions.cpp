@@ -31,6 +31,7 @@ void register_absent_volume(ClusterState& state, Outbox& outbox, Shard& shard, V
   spdlog::warn("target {} holds volume {}, which the metadata neither lists nor records as deleted",
                shard.target->get_name(), to_integer(id));
   shard.unknown_volume_ids.insert(to_integer(id));
+  outbox.get_update(shard).add_unknown_volume_ids(to_integer(id));
   if (may_have_been_unknown(*state.cluster, id)) return;
   record_unknown_volume(state.edit_cluster(), id);
   ++state.drive_set_version;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/simulation_hooks.h"
+#include "protocol/versioned_range.h"
 #include "target/data/opcode_table.h"
 #include "target/recovery/version_layers.h"
 #include "target/replica.h"
@@ -65,6 +66,10 @@ Status admit_agent(ShardContext& shard, const DataPeer& peer, const RequestHeade
                       to_integer(opcode), to_integer(segment.group_id));
   }
   if (opcode == Opcode::kProbe) return {};
+  const uint32_t retained_block_count = get_retained_block_count(replica.get_active_record(), segment);
+  if (peer.identity.role == Role::kTarget && retained_block_count > 0 &&
+      header.range.get_end_block() <= retained_block_count)
+    return {};
   if (shard.volumes.find_volume(segment.get_volume_id()) != nullptr)
     return check_range(header, shard.volumes);
   if (!shard.volumes.is_deleted(segment.get_volume_id())) return ErrorCode::kNotReady;

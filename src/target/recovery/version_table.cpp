@@ -65,7 +65,7 @@ VersionHolder make_local_holder(BlockStore& store, DriveBudget& budget,
 
 std::vector<VersionHolder> make_version_holders(ReplicaContext& context, VolumeId volume_id) {
   const auto check_volume = [&context, volume_id] {
-    return context.agent.volumes.find_layout(volume_id) == nullptr ? Status(ErrorCode::kNotFound) : Status();
+    return context.is_deleted(volume_id) ? Status(ErrorCode::kNotFound) : Status();
   };
   std::vector<VersionHolder> holders;
   for (int index = 0; index < context.group.replicas_size(); ++index) {

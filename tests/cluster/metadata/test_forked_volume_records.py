@@ -16,12 +16,9 @@ from metadata_support import (
 )
 from operations_support import assert_refused
 from recovery_support import (
-    BLOCK_SIZE,
     MIB,
     check_volume,
     fill_volume,
-    make_block,
-    open_volume,
     recover_with_all_targets,
 )
 
@@ -63,15 +60,14 @@ def list_group_ids(cluster, volume_name):
     return {group["group_id"] for group in cluster.show_volume(volume_name)["groups"]}
 
 
-def check_block_is_kept(cluster, volume_name, offset_bytes):
-    with open_volume(cluster, volume_name) as handle:
-        block = handle.pread(BLOCK_SIZE, offset_bytes)
-    with expect_defect():
-        assert block != bytes(BLOCK_SIZE)
-    assert block == make_block(volume_name, offset_bytes // BLOCK_SIZE)
+def list_replicas(cluster, volume_name):
+    return [
+        f"{group['group_id']}:{replica['drive_uuid']}"
+        for group in cluster.show_volume(volume_name)["groups"]
+        for replica in group["replicas"]
+    ]
 
 
-@known_issue("a recovery assumes that each replica of a shard has the volumes that the shard describes")
 @pytest.mark.parametrize("are_diverged_replicas_deleted", [False, True])
 def test_volume_of_the_other_history_is_not_restored_on_replicas_without_its_blocks(
     start_cluster, are_diverged_replicas_deleted
@@ -80,11 +76,7 @@ def test_volume_of_the_other_history_is_not_restored_on_replicas_without_its_blo
     cluster = start_with_former_replicas(start_cluster, 16, **options)
     fill_volume(cluster, cluster.create_volume("missed", MIB), MIB)
     assert list_group_ids(cluster, "missed") <= list_group_ids(cluster, "data")
-    diverged_replicas = [
-        f"{group['group_id']}:{replica['drive_uuid']}"
-        for group in cluster.show_volume("data")["groups"]
-        for replica in group["replicas"]
-    ]
+    diverged_replicas = list_replicas(cluster, "data")
     choose_outdated_history(cluster)
     assert "missed" not in cluster.run("volume", "list").stdout
     # Each group moves to the other drives of the shards that have its diverged replicas.
@@ -95,11 +87,41 @@ def test_volume_of_the_other_history_is_not_restored_on_replicas_without_its_blo
         cluster.wait_until_healthy()
     else:
         set_aside(cluster, diverged_replicas)
-    if "missed" in cluster.run("volume", "list").stdout:
-        check_block_is_kept(cluster, "missed", 0)
+    assert "missed" not in cluster.run("volume", "list").stdout
+    if not are_diverged_replicas_deleted:
+        set_aside(cluster, list_replicas(cluster, "data"))
+        check_volume(cluster, "missed", MIB)
 
 
-@known_issue("a copy skips the extents that only the set-aside record of a volume has")
+def test_volume_is_not_restored_on_the_diverged_replicas_beside_it(start_cluster):
+    cluster = start_with_former_replicas(start_cluster, 16, drives=2, shards=1)
+    fill_volume(cluster, cluster.create_volume("missed", MIB), MIB)
+    force_recovery_without(cluster, "target-1", CURRENT_IDS)
+    outdated_replicas = list_replicas(cluster, "data")
+    connect_all_targets(cluster)
+    set_aside(cluster, OUTDATED_IDS)
+    cluster.run("target", "drain", *CURRENT_IDS)
+    current_replicas = list_replicas(cluster, "data")
+    set_aside(cluster, current_replicas)
+    assert "missed" not in cluster.run("volume", "list").stdout
+    # The shards have served "missed", and have since activated the replicas that lack it.
+    set_aside(cluster, current_replicas)
+    assert "missed" not in cluster.run("volume", "list").stdout
+    set_aside(cluster, outdated_replicas)
+    check_volume(cluster, "missed", MIB)
+
+
+def test_missed_resize_survives_a_move_to_the_drives_of_its_history(start_cluster):
+    cluster = start_with_former_replicas(start_cluster, 16, drives=2, shards=1)
+    cluster.run("volume", "resize", "data", size="8M")
+    fill_volume(cluster, "data", MIB, offset_bytes=4 * MIB)
+    choose_outdated_history(cluster)
+    cluster.run("target", "drain", *OUTDATED_IDS)
+    set_aside(cluster, list_replicas(cluster, "data"))
+    assert cluster.show_volume("data")["size_bytes"] == 8 * MIB
+    check_volume(cluster, "data", MIB, offset_bytes=4 * MIB)
+
+
 def test_missed_resize_survives_the_move_of_a_group_that_another_volume_uses(start_cluster):
     cluster = start_with_former_replicas(start_cluster, 1)
     forked_group_ids = list_group_ids(cluster, "data")
@@ -116,7 +138,7 @@ def test_missed_resize_survives_the_move_of_a_group_that_another_volume_uses(sta
     cluster.run("target", "drain", *CURRENT_IDS)
     set_aside(cluster, OUTDATED_IDS)
     assert cluster.show_volume("data")["size_bytes"] == 8 * MIB
-    check_block_is_kept(cluster, "data", 4 * MIB)
+    check_volume(cluster, "data", MIB, offset_bytes=4 * MIB)
 
 
 def create_volumes_around_site_restore(start_cluster):

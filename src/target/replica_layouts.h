@@ -1,0 +1,22 @@
+// M6. A drive stores one descriptor of a volume, but can hold replicas of several histories. The descriptor
+// therefore lists each replica that lacks the volume, or that has extents which the descriptor lacks.
+#pragma once
+
+#include <optional>
+
+#include "base/ids.h"
+#include "protocol/topology.pb.h"
+
+namespace twinblock {
+
+class TargetDrive;
+
+// Returns `descriptor` with the replica_layouts of `drive`, on which it replaces `stored`. The members of
+// its groups have it only if it `is_in_force` on the shard.
+pb::VolumeState add_replica_layouts(pb::VolumeState descriptor, const std::optional<pb::VolumeState>& stored,
+                                    const TargetDrive& drive, bool is_in_force);
+// Records in `stored` that the new replica of `group_id` lacks the volume.
+void exclude_replica(pb::VolumeState& stored, GroupId group_id, const TargetDrive& drive);
+bool have_same_replica_layouts(const pb::VolumeState& left, const pb::VolumeState& right);
+
+}  // namespace twinblock
