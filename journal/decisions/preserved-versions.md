@@ -46,6 +46,10 @@ command can choose the content before an acknowledged write. Without any report 
   The record now says which members have the layers, and a requested salvage is refused while a source lacks them.
 - Data that failed its checksum could not be copied, so its mark freed it, although the fault may be transient. The store now retains it under the mark,
   and the manager keeps that replica in the group.
+- A mark still erased a torn version, whose data is in no map. The torn list now retains it, and a further layer kind reads it.
+- With more such replicas than copies, the manager only preferred them, and deleted the surplus one. It also deleted one whose marks were not counted yet after a
+  start or a copy. They now stay `in_sync`. Keeping them as former replicas was rejected: each acceptance would need a rejoin, whose promotion removes them again.
+- An automatic map repair still ran on targets of release 1.1.0. It now waits for their upgrade, as a requested salvage does.
 - An independent test erased a returned replica in three ways: a restarted member reported its pending count as zero, recovered metadata took a rejoin
   for a completed copy, and a target of release 1.1.0 rejoined without the layers.
 - Any earlier unsettled version that the set lacked counted as dropped. In 2 of 18,000 simulator runs that was an acknowledged write on a rolled-back source,

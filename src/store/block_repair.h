@@ -69,6 +69,8 @@ class BlockRepair {
   virtual std::vector<TornBlock> list_torn_blocks(GroupId group_id) const = 0;
   // As read() in ReadMode::kData, but with the previous content of the torn blocks.
   virtual Task<Status> read_previous_content(BlockRange range, RunBuffer& result) = 0;
+  // R12: the torn versions whose data is retained under a lost mark, sorted by block and version.
+  virtual std::vector<TornBlock> list_retained_torn_blocks(BlockRange range) const = 0;
   // Reads the torn data again, because its fault may have been transient. Empty unless it is intact.
   virtual Task<Buffer> read_torn_data(TornBlock block) = 0;
   // Lists a block that is torn on a mirror, and whose entry this drive may have lost.

@@ -13,6 +13,16 @@ const pb::UnreadableBlocks* find_lost_blocks(const Group& group, const Drive& dr
   return report == reports.end() ? nullptr : &*report;
 }
 
+bool has_lost_blocks(const Group& group) {
+  return std::ranges::any_of(group.assignments, [&](const ReplicaAssignment& member) {
+    return group.is_eligible(member) && find_lost_blocks(group, *member.drive) != nullptr;
+  });
+}
+
+bool may_have_retained_data(const pb::UnreadableBlocks& report) {
+  return report.has_retained_data() || report.has_uncounted_marks();
+}
+
 }  // namespace
 
 void record_missed_salvage(ClusterState& state, Group& group, ReplicaAssignment& assignment,
@@ -31,11 +41,31 @@ bool has_retained_data(const Group& group, const Drive& drive) {
   return report != nullptr && report->has_retained_data();
 }
 
+bool must_keep_replica(const Group& group, const Drive& drive) {
+  const pb::UnreadableBlocks* report = find_lost_blocks(group, drive);
+  return report != nullptr && may_have_retained_data(*report) && has_lost_blocks(group);
+}
+
+void wake_groups_with_retained_data(ClusterState& state, const Drive& drive) {
+  for (const pb::UnreadableBlocks& report : drive.report.lost_blocks()) {
+    Group* group = state.find_group(report.group_id());
+    if (group != nullptr && may_have_retained_data(report)) state.wake_group(*group);
+  }
+}
+
 bool may_hold_lost_versions(const Group& group, const ReplicaAssignment& assignment) {
-  return (assignment.stored->has_missed_salvage() || has_retained_data(group, *assignment.drive)) &&
-         std::ranges::any_of(group.assignments, [&](const ReplicaAssignment& member) {
-           return group.is_eligible(member) && find_lost_blocks(group, *member.drive) != nullptr;
-         });
+  return must_keep_replica(group, *assignment.drive) ||
+         (assignment.stored->has_missed_salvage() && has_lost_blocks(group));
+}
+
+std::set<std::string> list_outdated_sources(const Group& group) {
+  std::set<std::string> target_names;
+  for (const ReplicaAssignment& assignment : group.assignments) {
+    const Drive& drive = *assignment.drive;
+    if (drive.is_reachable() && drive.shard->supported_feature_level < FeatureLevel::kLevel3)
+      target_names.insert(drive.target->get_name());
+  }
+  return target_names;
 }
 
 bool would_join_destroy_versions(const Drive& drive, GroupId group_id) {

@@ -12,6 +12,12 @@ void record_missed_salvage(ClusterState& state, Group& group, ReplicaAssignment&
 // Whether the drive has damaged data of a lost block. It may be readable again only there, so the replica
 // stays.
 bool has_retained_data(const Group& group, const Drive& drive);
+// The replica has such data, or does not know yet. It stays even if the group has more replicas than copies.
+bool must_keep_replica(const Group& group, const Drive& drive);
+// Call before a new report replaces that of the drive.
+void wake_groups_with_retained_data(ClusterState& state, const Drive& drive);
+// The names of the reachable targets whose release frees the versions under a lost mark.
+std::set<std::string> list_outdated_sources(const Group& group);
 // Whether the replica may have a version of a lost block that the in_sync replicas lack.
 bool may_hold_lost_versions(const Group& group, const ReplicaAssignment& assignment);
 // Such a replica does not join while its target runs an earlier release, whose lost marks free the data.

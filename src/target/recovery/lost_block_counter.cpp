@@ -25,6 +25,15 @@ void LostBlockCounter::update_counts() {
   if (!hints.empty()) tasks_.spawn(count_segments(std::move(hints)));
 }
 
+void LostBlockCounter::invalidate_counts(GroupId group_id) {
+  for (const auto& [segment, change_count] : list_hints()) {
+    if (segment.group_id != group_id) continue;
+    counts_[segment].change_count.reset();
+    tasks_.cancel_all();
+  }
+  update_counts();
+}
+
 Task<> LostBlockCounter::count_segments(std::map<SegmentId, uint64_t> hints) {
   const TimePoint start = agent_.environment.get_time();
   for (const auto& [segment, change_count] : hints) {
@@ -63,6 +72,7 @@ Task<> LostBlockCounter::count_segment(SegmentId segment, SegmentCount count) {
   }
   for (const KeptPage& page : store_.list_lost_pages(segment.group_id))
     count.has_retained_data |= page.range.segment == segment;
+  count.has_retained_data |= !store_.list_retained_torn_blocks({segment, 0, kMaxSegmentBlockCount}).empty();
   if (!has_lost_run) store_.erase_loss_hint(segment, *count.change_count);
   counts_[segment] = std::move(count);
 }
@@ -81,8 +91,12 @@ void LostBlockCounter::add_to_report(pb::DriveReport& report) const {
   }
   for (const auto& [segment, change_count] : list_hints()) {
     const auto count = counts_.find(segment);
-    if (count == counts_.end() || count->second.change_count != change_count)
-      groups[segment.group_id].set_group_id(to_integer(segment.group_id));
+    const bool is_counted = count != counts_.end() && count->second.change_count.has_value();
+    if (is_counted && count->second.change_count == change_count) continue;
+    pb::UnreadableBlocks& blocks = groups[segment.group_id];
+    blocks.set_group_id(to_integer(segment.group_id));
+    if (!is_counted && agent_.volumes.find_layout(segment.get_volume_id()) != nullptr)
+      blocks.set_has_uncounted_marks(true);
   }
   for (auto& [group_id, blocks] : groups) *report.add_lost_blocks() = std::move(blocks);
 }

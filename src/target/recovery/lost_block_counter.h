@@ -15,6 +15,8 @@ class LostBlockCounter {
 
   // Call periodically. Counts the segments again that have changed, in the background.
   void update_counts();
+  // Call when a copy may have added marks. The report has has_uncounted_marks until they are counted.
+  void invalidate_counts(GroupId group_id);
   void add_to_report(pb::DriveReport& report) const;
 
  private:

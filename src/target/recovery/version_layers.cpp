@@ -72,6 +72,22 @@ Task<Status> read_lost_page_content(BlockStore& store, BlockRange range, RunBuff
   co_return Status();
 }
 
+Task<Status> read_torn_versions(BlockStore& store, BlockRange range, uint8_t rank, RunBuffer& result) {
+  result.covered_block_count = range.block_count;
+  std::map<uint32_t, uint32_t> intact_counts;  // By block.
+  for (TornBlock& torn : store.list_retained_torn_blocks(range)) {
+    if (result.runs.size() == kMaxDataBlockCount) {
+      result.covered_block_count = result.runs.back().get_end_block() - range.first_block;
+      break;
+    }
+    const Buffer data = co_await store.read_torn_data(torn);
+    // Only the last commit can be torn, so no settle has followed it.
+    torn.run.flags = kRunUnsettled;
+    if (!data.empty() && intact_counts[torn.run.first_block]++ == rank) append_run(result, torn.run, data);
+  }
+  co_return Status();
+}
+
 }  // namespace
 
 VersionLayer get_version_layer(LayerId layer_id) {
@@ -99,6 +115,8 @@ Task<Result<RunBuffer>> read_version_layer(BlockStore& store, BlockRange range, 
       layer.kind == VersionKind::kCurrent ? read_current_content(store, to_first_layer(range), mode, result)
       : layer.kind == VersionKind::kReplaced
           ? read_replaced_versions(store, to_first_layer(range), layer.rank, result)
+      : layer.kind == VersionKind::kTorn
+          ? read_torn_versions(store, to_first_layer(range), layer.rank, result)
       : layer.kind == VersionKind::kLostPage ? read_lost_page_content(store, to_first_layer(range), result)
                                              : store.read(range, mode, result);
   TWINBLOCK_CO_RETURN_IF_ERROR(co_await read);

@@ -19,6 +19,7 @@ enum class VersionKind : uint8_t {
   kLostPage = 3,   // The content of a lost map page that is readable again (R10).
   kPreserved = 4,  // Stored. An operator may accept it.
   kDropped = 5,    // Stored. A fence has dropped it.
+  kTorn = 6,       // The torn versions under a lost mark that are readable again.
 };
 
 constexpr uint8_t kVersionRankCount = 32;

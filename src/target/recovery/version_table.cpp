@@ -105,7 +105,7 @@ Task<Status> VersionTable::load_rows(SegmentId segment, RunList& selected_runs) 
   for (int index = 0; index < std::ssize(holders_); ++index) {
     // A version moves only towards the stored kinds, so this order misses none that moves meanwhile.
     for (const VersionKind kind : {VersionKind::kCurrent, VersionKind::kReplaced, VersionKind::kLostPage,
-                                   VersionKind::kPreserved, VersionKind::kDropped})
+                                   VersionKind::kTorn, VersionKind::kPreserved, VersionKind::kDropped})
       TWINBLOCK_CO_RETURN_IF_ERROR(co_await load_columns(index, kind, window));
   }
   std::vector<RunCursor> cursors;

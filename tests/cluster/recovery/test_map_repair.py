@@ -33,6 +33,7 @@ from recovery_support import (
     open_volume,
     write_pattern,
 )
+from upgrade_support import restart_processes
 
 
 def check_that_only_the_page_is_lost(cluster):
@@ -145,7 +146,7 @@ def test_digest_of_a_restored_page_proves_nothing(start_cluster):
 
 
 @needs_previous_release
-def test_group_on_targets_of_an_earlier_release_serves_beside_a_lost_page(start_cluster, stopped_cluster):
+def test_repair_waits_for_the_upgrade_of_targets_of_an_earlier_release(start_cluster, stopped_cluster):
     stopped_cluster.binary_path = PREVIOUS_TWINBLOCK
     cluster, (first_id, second_id) = start_with_stored_maps(start_cluster, targets=2)
     cluster.kill("manager-1")
@@ -157,6 +158,11 @@ def test_group_on_targets_of_an_earlier_release_serves_beside_a_lost_page(start_
     damage_map_page(cluster, second_id, 0)
     cluster.binary_path = PREVIOUS_TWINBLOCK
     start_targets(cluster, first_id)
+    cluster.binary_path = TWINBLOCK
+    problem = wait_for_problem(cluster, wait_cause="outdated_target", targets=["target-1", "target-2"])
+    assert problem["action"] == "upgrade and restart target-1, target-2"
+    for target_id in (first_id, second_id):
+        restart_processes(cluster, TWINBLOCK, target_id)
     cluster.wait_until_healthy()
     check_that_only_the_page_is_lost(cluster)
 

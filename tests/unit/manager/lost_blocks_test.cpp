@@ -50,6 +50,46 @@ TEST_F(LostBlocksTest, FailedAcceptanceDoesNotApplyToALaterLoss) {
   EXPECT_FALSE(get_group().has_block_acceptance());
 }
 
+// `first` was replaced by `third`, and returns. Both members have damaged data of a lost block.
+class RetainedDataTest : public LostBlocksTest {
+ protected:
+  void SetUp() override {
+    start();
+    first->crash();
+    simulation.run_for(1s);
+    ASSERT_TRUE(complete_copies());
+    third = &get_replica_target(1);
+    for (StubTarget* target : {second, third}) report_lost_blocks(*target, "has_retained_data: true");
+    report_lost_blocks(*first, "has_uncounted_marks: true");
+    set_copies_completing(true);
+    first->start();
+    simulation.run_for(120s);
+  }
+  void report_lost_blocks(StubTarget& target, std::string_view fields) {
+    target.drives[0].lost_blocks = {parse_message<pb::UnreadableBlocks>(
+        fmt::format("group_id: {} block_count: 1 {}", get_group().group_id(), fields))};
+    simulation.run_for(10s);
+  }
+
+  StubTarget* third = nullptr;
+};
+
+TEST_F(RetainedDataTest, SurplusReplicaStaysUntilItsDataIsFreed) {
+  const uint32_t epoch = get_group().epoch();
+  report_lost_blocks(*first, "has_retained_data: true");
+  EXPECT_THAT(describe_replicas(), testing::ElementsAre(second->name, third->name, first->name));
+  EXPECT_EQ(get_group().epoch(), epoch);
+  report_lost_blocks(*third, "");
+  EXPECT_THAT(describe_replicas(), testing::ElementsAre(second->name, first->name));
+  EXPECT_EQ(third->count_replicas(), 0);
+}
+
+TEST_F(RetainedDataTest, ReturnedReplicaStaysUntilItHasCountedItsMarks) {
+  EXPECT_EQ(first->count_replicas(), 1);
+  report_lost_blocks(*first, "");
+  EXPECT_EQ(first->count_replicas(), 0);
+}
+
 TEST_F(LostBlocksTest, KeptVersionsReachTargetsButNoNode) {
   StubNode& node = add_node("node-1");
   first->received_versions = parse_message<pb::VersionSet>("series { key: 1 lengths: [2, 3] }");

@@ -23,6 +23,7 @@ struct StubDrive {
   pb::DriveHealth health = pb::DRIVE_HEALTH_OK;
   std::map<uint32_t, pb::ReplicaReport> replicas;
   pb::IncarnationHistory history;
+  std::vector<pb::UnreadableBlocks> lost_blocks;
 };
 
 class StubTarget final : private ManagerConnection::Handler {

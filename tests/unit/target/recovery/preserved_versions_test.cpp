@@ -259,6 +259,38 @@ TEST_F(PreservedVersionsTest, DamagedDataStaysUnderItsMarkUntilItIsAccepted) {
   EXPECT_FALSE(lost_blocks.has_retained_data());
 }
 
+// The parameter is the target that stores the result of the salvage.
+class TornVersionTest : public PreservedVersionsTest, public testing::WithParamInterface<int> {};
+
+TEST_P(TornVersionTest, TornDataStaysUnderItsMarkUntilItIsAccepted) {
+  const int destination_index = GetParam();
+  const int source_index = 2 - destination_index;
+  write({0, 1}, make_write(0, take_version(), 'a'));
+  write({0, 1}, make_write(0, take_version(), 't', 2), false);
+  crash_target(1);
+  tear_last_commit(0, 't');
+  for (int count = 0; count < 2; ++count) {
+    salvage_group({destination_index, source_index});
+    activate_epoch({{destination_index}, {source_index, record.epoch() + 1}});
+    copy_replica(source_index);
+    // Reuses the freed space of the drive.
+    const Token token = make_token(Epoch{record.epoch()}, 1);
+    for (uint64_t minor = 1; minor <= 300; ++minor)
+      write({0, 2}, make_write(64, make_version(token, minor), 'w', kMaxDataBlockCount));
+    simulation.run_for(30s);
+    EXPECT_TRUE(targets[0]->heartbeat.drives(0).lost_blocks(0).has_retained_data());
+    EXPECT_THAT(read_blocks(0, {0, 1}), Each("lost"));
+    restart_target(0);
+  }
+  undo_corruption(0, 't');
+  accept_blocks({{destination_index}, {source_index}});
+  EXPECT_THAT(read_blocks(2, {0, 1}), Each("t"));
+  simulation.run_for(30s);
+  EXPECT_FALSE(targets[0]->heartbeat.drives(0).lost_blocks(0).has_retained_data());
+}
+
+INSTANTIATE_TEST_SUITE_P(Destinations, TornVersionTest, testing::Values(0, 2));
+
 TEST_F(PreservedVersionsTest, SalvageOfAFullDriveCompletes) {
   uint32_t block_count = 0;
   for (;; block_count += kMaxDataBlockCount) {

@@ -56,6 +56,15 @@ class RecoveryTest : public testing::Test, public ScriptedCluster {
     corrupt_blocks(target_index, fill);
     start_target(target_index);
   }
+  void undo_corruption(int target_index, char fill) {
+    sim::Disk& disk = *targets[target_index]->disks.front();
+    std::string page(kBlockSize, 0);
+    for (const uint64_t offset_bytes : disk.list_written_pages()) {
+      disk.read_bytes(offset_bytes, std::as_writable_bytes(std::span(page)));
+      const size_t position = page.find(static_cast<char>(fill ^ 1) + std::string(kSectorSize - 1, fill));
+      if (position != std::string::npos) disk.flip_bit(offset_bytes + position);
+    }
+  }
   void damage_first_map_page(int target_index) {
     simulation.run_for(10s);
     crash_target(target_index);
