@@ -1,3 +1,5 @@
 find_package(CLI11 REQUIRED)
 add_executable(store_bench store_bench.cpp)
 target_link_libraries(store_bench PRIVATE twinblock_store twinblock_uring CLI11::CLI11)
+add_executable(store_at_scale store_at_scale.cpp)
+target_link_libraries(store_at_scale PRIVATE twinblock_target CLI11::CLI11)
