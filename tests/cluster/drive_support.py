@@ -4,6 +4,7 @@ import contextlib
 import os
 import struct
 import subprocess
+from typing import NamedTuple
 
 import nbd
 
@@ -13,6 +14,7 @@ from recovery_support import BLOCK_SIZE, MIB
 
 SECTOR_SIZE = 512
 WATERMARK_OFFSET = 4 * BLOCK_SIZE
+WRITE_ENTRY_KINDS = (1, 8)
 
 
 def list_drive_states(cluster, target_id):
@@ -47,6 +49,48 @@ def read_header_salts(path):
     """Returns bytes 8 to 15 of each log record's header, and of the copy of that header."""
     salt = read_bytes(path, 24, 8)
     return salt, bytes(byte ^ 0x55 for byte in salt)
+
+
+class LogHeader(NamedTuple):
+    offset_bytes: int
+    record_sequence: int
+    commit_sequence: int
+
+
+def list_log_headers(path):
+    """Returns the headers of the log records in the first 16 MiB of the drive, and their copies."""
+    content, salts = read_bytes(path, 0, 16 * MIB), read_header_salts(path)
+    return [
+        LogHeader(offset, *struct.unpack_from("<QQ", content, offset + 16))
+        for offset in range(0, len(content), SECTOR_SIZE)
+        if content[offset + 8 : offset + 16] in salts
+    ]
+
+
+def find_log_header(path, block):
+    """Returns the first header of the record that has written `block`."""
+    data_sector = find_offset(path, block) // SECTOR_SIZE
+
+    def has_write_entry(header):
+        sector = read_bytes(path, header.offset_bytes, SECTOR_SIZE)
+        words = (struct.unpack_from("<Q", sector, offset)[0] for offset in range(40, SECTOR_SIZE - 4, 4))
+        return any(word >> 20 in (kind << 40 | data_sector for kind in WRITE_ENTRY_KINDS) for word in words)
+
+    return max(filter(has_write_entry, list_log_headers(path)), key=lambda header: header.record_sequence)
+
+
+def zero_sectors(path, offsets):
+    with open(path, "r+b") as file:
+        for offset_bytes in offsets:
+            os.pwrite(file.fileno(), bytes(SECTOR_SIZE), offset_bytes)
+
+
+def zero_log_headers(path, first_sequence):
+    """Zeroes both headers of each record from `first_sequence` on."""
+    headers = list_log_headers(path)
+    zero_sectors(
+        path, [header.offset_bytes for header in headers if header.record_sequence >= first_sequence]
+    )
 
 
 def get_checkpoint_offset(path):

@@ -1,17 +1,16 @@
 """Drives that went back to earlier content, in combination with another fault."""
 
-import os
 import shutil
 
 import pytest
 
 from drive_support import (
-    SECTOR_SIZE,
+    find_log_header,
     find_offset,
     flip_bit,
     get_checkpoint_offset,
     get_map_page_offset,
-    read_bytes,
+    zero_sectors,
 )
 from frontend_support import connect_nbd
 from harness.known_issue import expect_defect, known_issue
@@ -34,13 +33,6 @@ from operations_support import assert_refused
 from recovery_support import BLOCK_SIZE, MIB, erase_metadata, make_block
 
 OLD_BLOCK, NEW_BLOCK = make_block("data", 0), make_block("new", 0)
-
-
-def erase_log_record_header(path, block):
-    """The header precedes the block, and repeats the salt of the superblock."""
-    content = read_bytes(path, 0, find_offset(path, block))
-    with open(path, "r+b") as drive:
-        os.pwrite(drive.fileno(), bytes(SECTOR_SIZE), content.rindex(content[24:32]) - 8)
 
 
 @pytest.mark.parametrize("has_witness, is_restored", [(True, True), (False, True), (False, False)])
@@ -174,7 +166,8 @@ def test_truthful_confirmation_after_a_zeroed_commit_returns_no_old_data(start_c
     cluster.kill(*cluster.list_process_ids("target"))
     server.kill()
     cluster.erase_commit_counters()
-    erase_log_record_header(cluster.get_drive_path(damaged_id), NEW_BLOCK)
+    path = cluster.get_drive_path(damaged_id)
+    zero_sectors(path, [find_log_header(path, NEW_BLOCK).offset_bytes])
     start_processes(cluster, *(set(cluster.list_process_ids()) - {lost_id}))
     wait_for_running_targets(cluster, 2)
     cluster.run("cluster", "confirm-drives")

@@ -2,14 +2,13 @@
 
 import errno
 import json
-import os
 import re
 import signal
 
 import nbd
 import pytest
 
-from drive_support import WATERMARK_OFFSET
+from drive_support import WATERMARK_OFFSET, find_log_header, zero_log_headers, zero_sectors
 from frontend_support import connect_nbd, run_program
 from harness.machine import TWINBLOCK, wait_until
 from recovery_support import (
@@ -60,13 +59,9 @@ class MirroredBlock:
 
     def zero_last_commit_header(self, target_id):
         """Also zeroes its copy, the watermark, and the empty record that may have followed it."""
-        with open(self.cluster.get_drive_path(target_id), "r+b") as file:
-            content = file.read()
-            data_offset = content.index(NEW_BLOCK)
-            salt = content[24:32]
-            os.pwrite(file.fileno(), bytes(512), content.rindex(salt, 0, data_offset) // 512 * 512)
-            os.pwrite(file.fileno(), bytes(2 * BLOCK_SIZE), data_offset + BLOCK_SIZE)
-            os.pwrite(file.fileno(), bytes(512), WATERMARK_OFFSET)
+        path = self.cluster.get_drive_path(target_id)
+        zero_log_headers(path, find_log_header(path, NEW_BLOCK).record_sequence)
+        zero_sectors(path, [WATERMARK_OFFSET])
 
     def wait_for_problem(self, text):
         def find_problem():

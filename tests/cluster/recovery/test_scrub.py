@@ -1,11 +1,10 @@
 """The scrub finds damage that no read and no cache shows."""
 
 import signal
-import struct
 
 import pytest
 
-from drive_support import find_offset, flip_bit, get_checkpoint_offset, get_map_page_offset, read_bytes
+from drive_support import find_log_header, flip_bit, get_checkpoint_offset, get_map_page_offset
 from harness.machine import wait_until
 from harness.media import attach_loop_device
 from operations_support import edit_config, get_problems, wait_for_problem
@@ -37,9 +36,7 @@ def restart_target(cluster, **settings):
 
 
 def get_log_record_offset(path):
-    salt = read_bytes(path, 24, 8)
-    content = read_bytes(path, 0, find_offset(path, b"first-write"))
-    return content.rindex(salt) - struct.calcsize("<II")
+    return find_log_header(path, b"first-write").offset_bytes
 
 
 @pytest.mark.parametrize("get_offset", [get_map_page_offset, get_checkpoint_offset, get_log_record_offset])

@@ -2,18 +2,23 @@
 
 import errno
 import json
-import mmap
 import os
 
 import nbd
 import pytest
 
-from drive_support import WATERMARK_OFFSET, find_offset, read_block, read_bytes, read_header_salts
+from drive_support import (
+    WATERMARK_OFFSET,
+    find_log_header,
+    find_offset,
+    read_block,
+    read_bytes,
+    zero_log_headers,
+)
 from frontend_support import connect_nbd
 from harness.machine import wait_until
 from recovery_support import (
     BLOCK_SIZE,
-    MIB,
     corrupt_pattern,
     make_block,
     make_blocks,
@@ -27,13 +32,7 @@ SECTOR_SIZE = 512
 
 def erase_records_after(drive_path, pattern):
     """Erases the records without data that an idle store appends, as if it had crashed before them."""
-    with open(drive_path, "r+b") as file, mmap.mmap(file.fileno(), 0) as content:
-        salts = read_header_salts(drive_path)
-        start = content.find(pattern)
-        assert start > 0
-        for offset in range(start, start + MIB, SECTOR_SIZE):
-            if content[offset + 8 : offset + 16] in salts:
-                content[offset : offset + SECTOR_SIZE] = bytes(SECTOR_SIZE)
+    zero_log_headers(drive_path, find_log_header(drive_path, pattern).record_sequence + 1)
 
 
 def tear_last_write(cluster, handle, target_ids):

@@ -1,25 +1,18 @@
 """A last commit whose entries one start cannot read."""
 
-import struct
-
-from drive_support import SECTOR_SIZE, flip_bit, read_bytes, read_header_salts
+from drive_support import flip_bit, list_log_headers
 from frontend_support import connect_nbd
 from harness.known_issue import expect_defect, known_issue
 from harness.machine import wait_until
 from maintenance_support import wait_for_problem
-from recovery_support import BLOCK_SIZE, MIB, make_block, open_volume, start_with_spare_target
+from recovery_support import BLOCK_SIZE, make_block, open_volume, start_with_spare_target
 
 
 def list_last_commit_headers(drive_path):
     """Returns the offsets of the headers of the last commit, and of the records without a change after it."""
-    content, salts = read_bytes(drive_path, 0, 16 * MIB), read_header_salts(drive_path)
-    commit_sequences = {
-        offset: struct.unpack_from("<Q", content, offset + 24)[0]
-        for offset in range(0, len(content), SECTOR_SIZE)
-        if content[offset + 8 : offset + 16] in salts
-    }
-    last_sequence = max(commit_sequences.values())
-    return [offset for offset, sequence in commit_sequences.items() if sequence == last_sequence]
+    headers = list_log_headers(drive_path)
+    last_sequence = max(header.commit_sequence for header in headers)
+    return [header.offset_bytes for header in headers if header.commit_sequence == last_sequence]
 
 
 def test_last_copy_needs_no_confirmation_once_its_last_commit_is_readable(start_cluster):

@@ -212,11 +212,11 @@ TEST_F(BlockStoreTest, CountsEachUnknownTailDurably) {
         sizeof(store::RecordHeader)}) {
     write({0, 1, expected_count + 1});
     stop();
-    const uint64_t data_offset = find_sector(*disk, make_block(0, expected_count + 1));
+    const std::vector<uint64_t> headers = find_headers(0, expected_count + 1);
     disk->flip_bit(store::kWatermarkOffset);
-    disk->write_bytes(data_offset + kBlockSize, std::array<std::byte, kSectorSize>{});
-    disk->flip_bit(data_offset - kSectorSize + offset_bytes);
-    disk->flip_bit(data_offset - kSectorSize + offsetof(store::RecordHeader, next_zone));
+    disk->write_bytes(headers.at(1), std::array<std::byte, kSectorSize>{});
+    disk->flip_bit(headers[0] + offset_bytes);
+    disk->flip_bit(headers[0] + offsetof(store::RecordHeader, next_zone));
     restart();
     restart();
     EXPECT_TRUE(read(0).runs.empty());

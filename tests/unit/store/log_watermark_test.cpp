@@ -57,8 +57,9 @@ TEST_F(LogWatermarkTest, ZeroedWatermarkProvesNothing) {
 
 TEST_F(LogWatermarkTest, LostWriteOfTheLastRecordIsAnUnknownTail) {
   write({0, 1, 2});
-  disk->write_bytes(find_sector(*disk, make_block(0, 2)) - kSectorSize,
-                    std::array<std::byte, kBlockSize + 2 * kSectorSize>{});
+  disk->write_bytes(find_data(0, 2), std::array<std::byte, kBlockSize>{});
+  for (const uint64_t offset_bytes : find_headers(0, 2))
+    disk->write_bytes(offset_bytes, std::array<std::byte, kSectorSize>{});
   restart();
   restart();
   EXPECT_EQ(store->get_statistics().discarded_record_count, 1U);

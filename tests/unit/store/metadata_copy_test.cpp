@@ -18,11 +18,6 @@ class MetadataCopyTest : public testing::TestWithParam<std::tuple<uint32_t, Dama
     if (damage == Damage::kZeroed) disk->write_bytes(offset_bytes, std::vector<std::byte>(get_sector_size()));
     if (damage == Damage::kFlipped) disk->flip_bit(offset_bytes + 1);
   }
-  // Of a record that holds only this block.
-  std::array<uint64_t, 2> find_headers(uint32_t block, uint64_t version) const {
-    const uint64_t offset_bytes = find_sector(*disk, make_block(block, version));
-    return {offset_bytes - get_sector_size(), offset_bytes + kBlockSize};
-  }
   void put_record(const std::string& key, size_t size_bytes) {
     ASSERT_TRUE(simulation.run_task(store->put_record(key, std::string(size_bytes, 'x'))).is_ok());
   }
@@ -69,9 +64,9 @@ TEST_P(MetadataCopyTest, OpeningAndTheScrubReplaceADamagedCopy) {
       write({0, 1, ++version});
       write({1, 1, version});
       const store::Superblock superblock = read_superblock();
-      const std::array checkpoint_offsets{store::get_offset_bytes(superblock.checkpoint_sector),
-                                          store::get_offset_bytes(superblock.checkpoint_copy_sector)};
-      const std::array offsets = is_checkpoint ? checkpoint_offsets : find_headers(0, version);
+      const std::vector checkpoint_offsets{store::get_offset_bytes(superblock.checkpoint_sector),
+                                           store::get_offset_bytes(superblock.checkpoint_copy_sector)};
+      const std::vector offsets = is_checkpoint ? checkpoint_offsets : find_headers(0, version);
       damage_sector(offsets[copy_index]);
       copy_index == 0 ? restart() : verify_metadata();
       simulation.run_for(100ms);
@@ -103,8 +98,9 @@ TEST_P(MetadataCopyTest, CopyOfALaterHeaderShowsThatTheLogContinues) {
 TEST_P(MetadataCopyTest, LastRecordWithoutAnIntactCopyCountsOnceAsAnUnknownTail) {
   write({0, 1, 1});
   stop();
-  damage_sector(find_headers(0, 1)[0]);
-  disk->flip_bit(find_headers(0, 1)[1]);
+  const std::vector<uint64_t> headers = find_headers(0, 1);
+  disk->flip_bit(headers.at(1));
+  damage_sector(headers[0]);
   restart();
   restart();
   EXPECT_TRUE(read(0).runs.empty());

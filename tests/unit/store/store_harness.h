@@ -179,6 +179,34 @@ class StoreHarness {
     return *store::decode_superblock(bytes);
   }
 
+  store::RecordHeader read_record_header(uint64_t offset_bytes) const {
+    store::RecordHeader header;
+    disk->read_bytes(offset_bytes, std::as_writable_bytes(std::span(&header, 1)));
+    return header;
+  }
+  // The offsets of the log sectors that start with a header and have the entry of this write, ascending.
+  std::vector<uint64_t> find_headers(uint32_t block, uint64_t version) const {
+    const uint64_t salt = read_superblock().salt;
+    const BlockRun run = WriteRequest(block, 1, version).runs[0];
+    const ByteSpan version_and_checksum = get_object_bytes(run).subspan(offsetof(BlockRun, version), 20);
+    std::vector<uint64_t> offsets;
+    Buffer sector(kSectorSize);
+    for (const uint64_t page_offset : disk->list_written_pages()) {
+      for (uint64_t offset = page_offset; offset < page_offset + kBlockSize; offset += kSectorSize) {
+        disk->read_bytes(offset, sector);
+        const uint64_t header_salt = read_record_header(offset).salt;
+        if ((header_salt == salt || header_salt == store::get_copy_salt(salt)) &&
+            !std::ranges::search(sector, version_and_checksum).empty())
+          offsets.push_back(offset);
+      }
+    }
+    TWINBLOCK_CHECK(!offsets.empty());
+    return offsets;
+  }
+  uint64_t find_data(uint32_t block, uint64_t version) const {
+    return find_sector(*disk, make_block(block, version));
+  }
+
   sim::Simulation simulation;
   sim::Process& process = simulation.add_process("target");
   std::shared_ptr<sim::Disk> disk;

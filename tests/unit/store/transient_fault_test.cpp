@@ -45,7 +45,7 @@ TEST_F(TransientFaultTest, OneBadReadDamagesNeitherBlockNorMapPage) {
 
 TEST_F(TransientFaultTest, OneBadReadOfTheLastCommitAtAStartLosesNothing) {
   write({0, 1, 10});
-  for (const uint64_t offset_bytes : {find_first_block(), find_first_block() - kSectorSize}) {
+  for (const uint64_t offset_bytes : {find_first_block(), find_headers(0, 10)[0]}) {
     misread(offset_bytes, 2);  // The read of the superblocks includes this zone.
     restart();
     EXPECT_EQ(disk->faults.misread_count, 0U);
@@ -55,7 +55,7 @@ TEST_F(TransientFaultTest, OneBadReadOfTheLastCommitAtAStartLosesNothing) {
 
 TEST_F(TransientFaultTest, SeveralBadReadsOfTheLastCommitAtAStartLoseNothing) {
   write({0, 1, 10});
-  for (const uint64_t offset_bytes : {find_first_block(), find_first_block() - kSectorSize}) {
+  for (const uint64_t offset_bytes : {find_first_block(), find_headers(0, 10)[0]}) {
     misread(offset_bytes, 5);
     restart();
     EXPECT_EQ(disk->faults.misread_count, 0U);

@@ -19,14 +19,15 @@ class UnknownTailTest : public testing::Test, public StoreHarness {
     put_record("unreadable");
     simulation.run_for(1ms);
     commit_sequence = store->get_statistics().commit_sequence;
-    data_offset = find_sector(*disk, make_block(0, 10));
+    data_offset = find_data(0, 10);
+    header_offsets = find_headers(0, 10);
   }
   void put_record(const std::string& value) {
     ASSERT_TRUE(simulation.run_task(store->put_record("key", value)).is_ok());
   }
   void toggle_fault() {
     stop();
-    for (const uint64_t header_offset : {data_offset - kSectorSize, data_offset + kBlockSize})
+    for (const uint64_t header_offset : header_offsets)
       disk->flip_bit(header_offset + sizeof(store::RecordHeader));
     restart();
   }
@@ -36,6 +37,7 @@ class UnknownTailTest : public testing::Test, public StoreHarness {
 
   uint64_t commit_sequence = 0;
   uint64_t data_offset = 0;
+  std::vector<uint64_t> header_offsets;
 };
 
 TEST_F(UnknownTailTest, LastCommitReturnsAfterAFaultInBothCopiesOfItsEntries) {

@@ -17,14 +17,12 @@ class UnreadableSectorTest : public testing::TestWithParam<uint32_t>, public Sto
   }
 
   uint64_t get_log_offset() const { return read_superblock().geometry.get_zone_offset(1); }
+  uint64_t get_unused_log_offset() const { return find_headers(1, 2).back() + 2 * kBlockSize; }
   void make_large_area_unreadable(uint64_t start_offset) {
     for (uint64_t offset = 0; offset < 10 * kBlockSize; offset += kSectorSize)
       disk->make_unreadable(start_offset + offset);
   }
   uint64_t count_unknown_tails() const { return store->get_statistics().discarded_record_count; }
-
-  const uint64_t record_size =
-      kBlockSize + (GetParam() == store::kSingleCopyFormatVersion ? 1 : 2) * kSectorSize;
 };
 
 // metadata_copy_test.cpp has these cases for the format with two copies.
@@ -36,7 +34,7 @@ INSTANTIATE_TEST_SUITE_P(Formats, UnreadableSingleCopyTest, testing::Values(stor
 
 TEST_P(UnreadableSectorTest, UnusedSectorOrOneSuperblockHasNoEffect) {
   for (const uint64_t offset_bytes :
-       std::vector<uint64_t>{0, kBlockSize, 3 * kBlockSize, get_log_offset() + 3 * record_size}) {
+       std::vector<uint64_t>{0, kBlockSize, 3 * kBlockSize, get_unused_log_offset()}) {
     disk->make_unreadable(offset_bytes);
     ASSERT_TRUE(open().is_ok()) << offset_bytes;
     EXPECT_TRUE(has_block(0, 1) && has_block(1, 2));
@@ -45,7 +43,7 @@ TEST_P(UnreadableSectorTest, UnusedSectorOrOneSuperblockHasNoEffect) {
 }
 
 TEST_P(UnreadableSectorTest, LargeUnusedAreaInTheLogHasNoEffect) {
-  make_large_area_unreadable(get_log_offset() + 3 * record_size);
+  make_large_area_unreadable(get_unused_log_offset());
   ASSERT_TRUE(open().is_ok());
   EXPECT_TRUE(has_block(0, 1) && has_block(1, 2));
   EXPECT_EQ(count_unknown_tails(), 0U);
@@ -53,17 +51,17 @@ TEST_P(UnreadableSectorTest, LargeUnusedAreaInTheLogHasNoEffect) {
 
 TEST_P(UnreadableSectorTest, LargeAreaOverTheLastRecordsIsNotOverwritten) {
   const auto original = disk;
-  for (const uint64_t offset : std::vector<uint64_t>{0, record_size}) {
+  for (const uint64_t offset : {get_log_offset(), find_headers(1, 2)[0]}) {
     stop();
     disk = original->clone();
-    make_large_area_unreadable(get_log_offset() + offset);
+    make_large_area_unreadable(offset);
     disk->write_observer = [] { ADD_FAILURE() << "opening wrote to the drive"; };
     EXPECT_EQ(open().get_code(), ErrorCode::kIoError);
   }
 }
 
 TEST_P(UnreadableSectorTest, DataSectorAffectsOnlyItsBlock) {
-  disk->make_unreadable(get_log_offset() + 2 * kSectorSize);
+  disk->make_unreadable(find_data(0, 1) + kSectorSize);
   ASSERT_TRUE(open().is_ok());
   EXPECT_EQ(read(0).runs.at(0).flags, kRunDamaged);
   EXPECT_TRUE(has_block(1, 2));
@@ -135,7 +133,7 @@ TEST_P(UnreadableSectorTest, EvacuationKeepsTheBlockBeforeAnUnreadableOne) {
   ASSERT_TRUE(open().is_ok());
   write({2, 1, 3});
   write({3, 1, 4});
-  disk->make_unreadable(get_log_offset() + 2 * record_size + kSectorSize);
+  disk->make_unreadable(find_data(2, 3));
   for (uint64_t version = 5; version < 10; ++version) write({100, 64, version});
   // Only a full drive evacuates every zone with garbage.
   for (uint32_t block = 200; try_write({block, 16, 10}).is_ok();) block += 16;
@@ -145,14 +143,14 @@ TEST_P(UnreadableSectorTest, EvacuationKeepsTheBlockBeforeAnUnreadableOne) {
 }
 
 TEST_P(UnreadableSectorTest, DataSectorOfTheLastCommitMakesItsBlockTorn) {
-  disk->make_unreadable(get_log_offset() + record_size + 2 * kSectorSize);
+  disk->make_unreadable(find_data(1, 2) + kSectorSize);
   ASSERT_TRUE(open().is_ok());
   EXPECT_TRUE(read(1).runs.at(0).has_flag(kRunTorn));
   EXPECT_EQ(count_unknown_tails(), 0U);
 }
 
 TEST_P(UnreadableSingleCopyTest, LastHeaderIsNotTakenForTheEndOfTheLog) {
-  disk->make_unreadable(get_log_offset() + record_size);
+  disk->make_unreadable(find_headers(1, 2)[0]);
   ASSERT_TRUE(open().is_ok());
   restart();
   EXPECT_TRUE(has_block(0, 1));
