@@ -168,6 +168,15 @@ constexpr Command kCommands[] = {
      .deduplication = Deduplication::kNone,
      .check = require_nothing,
      .execute = show_credential_use},
+    {.command = Request::kCheckDriveContent,
+     .access = Access::kQuery,
+     .deduplication = Deduplication::kNone,
+     .check = require_verification,
+     .execute = [](Call call) -> ReplyTask {
+       TWINBLOCK_CO_RETURN_IF_ERROR(
+           check_drive_content(call.leader.state, call.request.check_drive_content()));
+       co_return pb::AdminReply();
+     }},
     {.command = Request::kListVolumes,
      .access = Access::kQuery,
      .deduplication = Deduplication::kNone,

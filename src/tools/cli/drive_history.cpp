@@ -15,20 +15,13 @@ Task<Result<DriveRecords>> read_records(Environment& environment, Drive& drive, 
   co_return decode_records(*records);
 }
 
-}  // namespace
-
-Status check_same_history(UringEnvironment& environment, Drive& drive, AdminSession& session,
+Status check_same_history(const DriveRecords& records, uint64_t term_id, AdminSession& session,
                           const pb::ClusterStatus& status) {
-  uint64_t term_id = 0;
-  const Result<DriveRecords> records = run_task(environment, read_records(environment, drive, term_id));
-  // No target could open it either.
-  if (records.get_code() == ErrorCode::kDataLoss) return {};
-  if (!records.is_ok() || records->volumes.empty()) return records.get_status();
   if (term_id != 0 && status.history_id() != 0) {
     if (!manager::is_other_history(term_id, status.history_id())) return {};
   } else {
     // Earlier releases store or report no history id.
-    for (const pb::VolumeState& descriptor : records->volumes) {
+    for (const pb::VolumeState& descriptor : records.volumes) {
       pb::AdminRequest request;
       request.mutable_show_volume()->set_name(descriptor.volume().name());
       const Result<pb::AdminReply> reply = session.send_request(request);
@@ -40,7 +33,25 @@ Status check_same_history(UringEnvironment& environment, Drive& drive, AdminSess
   return make_error(
       ErrorCode::kBusy,
       "the manager knows neither this drive nor its volume {}, so it may have lost its metadata",
-      quote_text(records->volumes.front().volume().name()));
+      quote_text(records.volumes.front().volume().name()));
+}
+
+}  // namespace
+
+Status check_drive_history(UringEnvironment& environment, Drive& drive, const std::string& drive_uuid,
+                           AdminSession& session, const pb::ClusterStatus& status, bool is_listed) {
+  uint64_t term_id = 0;
+  const Result<DriveRecords> records = run_task(environment, read_records(environment, drive, term_id));
+  // No target could open it either.
+  if (records.get_code() == ErrorCode::kDataLoss) return {};
+  if (!records.is_ok() || records->volumes.empty()) return records.get_status();
+  if (!is_listed) TWINBLOCK_RETURN_IF_ERROR(check_same_history(*records, term_id, session, status));
+  pb::AdminRequest request;
+  pb::DriveContent& content = *request.mutable_check_drive_content();
+  content.set_drive_uuid(drive_uuid);
+  for (const StoredReplica& replica : records->replicas) *content.add_replicas() = replica.report;
+  for (const pb::VolumeState& descriptor : records->volumes) *content.add_volumes() = descriptor.volume();
+  return session.send_request(request).get_status();
 }
 
 }  // namespace twinblock

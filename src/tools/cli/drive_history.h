@@ -5,9 +5,9 @@
 
 namespace twinblock {
 
-// For a drive that the metadata does not list. Fails if it holds volumes of another history, as after a loss
-// of the metadata. Writes nothing.
-Status check_same_history(UringEnvironment& environment, Drive& drive, AdminSession& session,
-                          const pb::ClusterStatus& status);
+// Fails if the drive has a volume or replica of another history, as after a loss of the metadata or a forced
+// recovery. `is_listed` says whether the metadata lists the drive. Writes nothing.
+Status check_drive_history(UringEnvironment& environment, Drive& drive, const std::string& drive_uuid,
+                           AdminSession& session, const pb::ClusterStatus& status, bool is_listed);
 
 }  // namespace twinblock

@@ -109,6 +109,8 @@ def test_format_is_refused_until_the_diverged_replicas_are_deleted(fork):
         return format_drive(cluster, fork.mirror_id)
 
     fork.continue_on_outdated_targets()
+    for target_id in fork.current_ids:
+        assert_refused(format_drive(cluster, target_id), "may have writes that the cluster lacks")
     fork.return_current_targets()
     assert_refused(stop_and_format(), "it has diverged replicas")
     fork.return_current_targets()

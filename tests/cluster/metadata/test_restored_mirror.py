@@ -3,9 +3,8 @@
 import pytest
 
 from frontend_support import connect_nbd
-from harness.known_issue import expect_defect, known_issue
 from harness.machine import wait_until
-from maintenance_support import start_with_one_group
+from maintenance_support import format_drive, start_with_one_group
 from metadata_support import (
     back_up_manager,
     kill_simultaneously,
@@ -16,22 +15,15 @@ from metadata_support import (
     start_processes,
     wait_for_running_targets,
 )
+from operations_support import assert_refused
 from recovery_support import erase_metadata, make_block
 
 
-@pytest.mark.parametrize(
-    "is_metadata_lost",
-    [
-        pytest.param(
-            False, marks=known_issue("after a false confirm-drives, the returning mirror is a former replica")
-        ),
-        True,
-    ],
-)
+@pytest.mark.parametrize("is_metadata_lost", [False, True])
 def test_mirror_with_later_writes_of_the_same_epoch_is_kept(start_cluster, is_metadata_lost):
     cluster, (restored_id, mirror_id) = start_with_one_group(start_cluster, targets=3)
     (spare_id,) = set(cluster.list_process_ids("target")) - {restored_id, mirror_id}
-    server = cluster.serve("data")
+    server = cluster.serve("data", node="writer")
     handle = connect_nbd(server.get_uri())
     back_up_manager(cluster)
     save_drive_image(cluster, restored_id)
@@ -52,15 +44,15 @@ def test_mirror_with_later_writes_of_the_same_epoch_is_kept(start_cluster, is_me
     # This ends the wait of 60 s for the absent mirror.
     cluster.run("target", "drain", mirror_id, timeout=1, check=False)
     cluster.wait_until_healthy()
+    assert_refused(format_drive(cluster, mirror_id), "may have writes that the cluster lacks")
 
+    cluster.run("volume", "fence", "data", node="writer")
     cluster.start()
     wait_until(
         lambda: sum(target["state"] != "down" for target in cluster.get_status()["targets"]) == 3,
         "the mirror",
     )
-    result = cluster.run("cluster", "recover-metadata", set_aside=f"{restored_id},{spare_id}", check=False)
-    with expect_defect():
-        assert result.returncode == 0
+    cluster.run("cluster", "recover-metadata", set_aside=f"{restored_id},{spare_id}")
     wait_for_running_targets(cluster, 3)
     cluster.run("cluster", "confirm-metadata", accept_unproven_groups=True)
     cluster.run("cluster", "confirm-drives")

@@ -154,7 +154,18 @@ def test_restored_members_without_the_former_replica_that_has_the_write(
     start_processes(cluster, "manager-1", *member_ids)
     wait_for_running_targets(cluster, 2)
     cluster.run("cluster", "confirm-metadata")
-    check_undetectable_restore(cluster, open_node("reader"), requires_confirmation)
+    node = open_node("reader")
+    check_undetectable_restore(cluster, node, requires_confirmation)
+
+    # A fence has followed the former replica's unsettled write, so its return must not change what was read.
+    (former_id,) = set(cluster.list_process_ids("target")) - set(member_ids)
+    start_processes(cluster, former_id)
+    wait_for_running_targets(cluster, 3)
+    check_undetectable_restore(cluster, node, requires_confirmation)
+    if requires_confirmation:
+        assert find_offset(cluster.get_drive_path(former_id), NEW_BLOCK)
+    else:
+        cluster.verify_volume("data")
 
 
 def test_truthful_confirmation_after_a_zeroed_commit_returns_no_old_data(start_cluster, open_node):

@@ -240,6 +240,25 @@ TEST_F(WitnessTest, ReplicasWhoseTailsAreAllUnknownWait) {
   EXPECT_TRUE(complete_copies());
 }
 
+TEST_F(WitnessTest, MirrorThatWasSilentAtAConfirmationIsKept) {
+  start_copies();
+  stop_replicas(&StubTarget::lose_power);
+  second->start();
+  simulation.run_for(1s);
+  get_process(*second).pause();
+  simulation.run_for(2s);
+  first->start();
+  simulation.run_for(1s);
+  EXPECT_THAT(expect_admin("confirm_drives {}").message(), HasSubstr(first->name));
+  simulation.run_for(3s);
+  get_process(*second).resume();
+  set_copies_completing(true);
+  simulation.run_for(90s);
+  EXPECT_THAT(describe_replicas(), testing::Not(testing::Contains(HasSubstr(second->name))));
+  EXPECT_EQ(second->drives[0].replicas.size(), 1);
+  EXPECT_THAT(expect_admin("delete_diverged_replicas {}").message(), HasSubstr("deleted 1"));
+}
+
 TEST_F(WitnessTest, ConfirmationAppliesOnlyToDrivesThatWait) {
   start_copies();
   stop_replicas(&StubTarget::lose_power);
