@@ -292,6 +292,10 @@ class ForkedGroup final : public Extension {
       end_attachments();
       status = run_command(request);
     }
+    if (status.get_message().find("--accept-mixed-volumes") != std::string::npos) {
+      recovery.set_accept_mixed_volumes(true);
+      status = run_command(request);
+    }
     if (status.is_ok()) status = retry_with_statements([this] { return check_served_generation(); }, false);
     if (!status.is_ok())
       return context_.report_violation("healing",

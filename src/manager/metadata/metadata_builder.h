@@ -28,6 +28,7 @@ struct RecoveredMetadata {
   std::vector<std::string> unproven_volume_names;  // A missing drive may have a newer record of these.
   std::vector<pb::StoredDrive> missed_sources;     // A salvage has to wait for these drives (R5).
   std::vector<std::string> forked_volume_names;    // Those in a group with an unused history.
+  std::vector<std::string> mixed_volume_names;     // See mixed_volumes.h.
   std::vector<std::string> renames;                // Each is "OLD to NEW".
   int max_retained_segment_count = 0;              // Of one group.
 };

@@ -89,7 +89,9 @@ void add_revoked_nodes(const Observations& observations, ProblemList& problems) 
 }  // namespace
 
 std::optional<pb::Problem> find_lost_metadata_problem(const ClusterState& state) {
-  if (state.cluster->last_volume_id() != 0) return std::nullopt;
+  if (!state.volumes.empty() || !state.deleted_volume_ids->is_empty() ||
+      state.cluster->recovery_base_id() != 0)
+    return std::nullopt;
   for (const auto& [id, node] : state.nodes) {
     if (node.unknown_attachments.empty()) continue;
     return make_problem(pb::PROBLEM_CAUSE_METADATA_UNUSABLE,

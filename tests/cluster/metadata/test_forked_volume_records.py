@@ -2,7 +2,6 @@
 
 import pytest
 
-from harness.known_issue import expect_defect, known_issue
 from metadata_support import (
     back_up_manager,
     connect_all_targets,
@@ -14,7 +13,6 @@ from metadata_support import (
     start_processes,
     wait_for_running_targets,
 )
-from operations_support import assert_refused
 from recovery_support import (
     MIB,
     check_volume,
@@ -162,25 +160,17 @@ def create_volumes_around_site_restore(start_cluster):
     return cluster
 
 
-def test_recovery_refuses_two_volumes_with_one_id(start_cluster):
+@pytest.mark.parametrize("is_second_deleted", [False, True])
+def test_recovery_after_a_site_restore_has_the_volumes_of_both_histories(start_cluster, is_second_deleted):
     cluster = create_volumes_around_site_restore(start_cluster)
-    connect_all_targets(cluster)
-    assert_refused(cluster.run("cluster", "recover-metadata", check=False), "both have id 1")
-    cluster.kill(*RESTORED_IDS)
-    wait_for_running_targets(cluster, 2)
-    cluster.run("cluster", "recover-metadata", allow_missing_targets=True)
-    wait_for_running_targets(cluster, 2)
-    cluster.run("cluster", "confirm-metadata", accept_unproven_groups=True)
-    check_volume(cluster, "first", MIB)
-
-
-@known_issue("the deletion of a volume also deletes the volume of the other history with the same id")
-def test_deletion_after_a_site_restore_keeps_the_missed_volume(start_cluster):
-    cluster = create_volumes_around_site_restore(start_cluster)
-    cluster.run("volume", "delete", "second")
+    if is_second_deleted:
+        cluster.run("volume", "delete", "second")
     connect_all_targets(cluster)
     recover_with_all_targets(cluster)
     wait_for_running_targets(cluster, 4)
-    volume_list = cluster.run("volume", "list").stdout
-    with expect_defect():
-        assert "first" in volume_list
+    cluster.run("cluster", "confirm-metadata", accept_unproven_groups=True)
+    check_volume(cluster, "first", MIB)
+    if is_second_deleted:
+        assert "second" not in cluster.run("volume", "list").stdout
+    else:
+        check_volume(cluster, "second", MIB)

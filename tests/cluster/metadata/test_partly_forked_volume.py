@@ -1,7 +1,8 @@
 """A volume of which only some groups have forked, or most within one epoch."""
 
-from harness.known_issue import expect_defect, known_issue
+from maintenance_support import wait_for_problem
 from metadata_support import connect_all_targets, force_recovery_without, wait_for_running_targets
+from operations_support import assert_refused
 from recovery_support import BLOCK_SIZE, MIB, make_block, open_volume
 
 VOLUME_BYTES = 64 * MIB
@@ -37,13 +38,14 @@ def test_set_aside_serves_no_mixture_of_two_histories(start_cluster):
     result = cluster.run("cluster", "recover-metadata", set_aside="target-1,target-2")
     assert "mix both histories" not in result.stdout
     wait_for_running_targets(cluster, 4)
+    problem = wait_for_problem(cluster, wait_cause="incomplete_recovery")
+    assert "bring back" not in problem["action"], "all targets are running"
     cluster.run("cluster", "confirm-metadata", accept_unproven_groups=True)
     cluster.run("cluster", "confirm-drives")
     cluster.wait_until_healthy()
     assert read_labels(cluster) == {"current"}
 
 
-@known_issue("--set-aside mixes two histories if only some groups of a volume have forked")
 def test_set_aside_serves_no_mixture_if_one_group_has_not_forked(start_cluster):
     cluster = start_cluster(targets=4, groups_per_volume=2, drive_size="4G")
     cluster.create_volume("data", VOLUME_BYTES)
@@ -63,8 +65,31 @@ def test_set_aside_serves_no_mixture_if_one_group_has_not_forked(start_cluster):
     write_label(cluster, "outdated")
 
     connect_all_targets(cluster)
-    cluster.run("cluster", "recover-metadata", set_aside=",".join(outdated_ids))
+    command = ["cluster", "recover-metadata", "--set-aside", ",".join(outdated_ids)]
+    assert_refused(cluster.run(*command, check=False), "data; pass --accept-mixed-volumes")
+    assert "1 may mix both histories: data" in cluster.run(*command, accept_mixed_volumes=True).stdout
     cluster.wait_until_healthy()
-    labels = read_labels(cluster)
-    with expect_defect():
-        assert len(labels) == 1, labels
+    assert read_labels(cluster) == {"current", "outdated"}
+
+
+def test_set_aside_refuses_different_histories_in_two_groups(start_cluster):
+    cluster = start_cluster(targets=2, groups_per_volume=2, drive_size="4G")
+    cluster.create_volume("data", VOLUME_BYTES)
+    first_id, second_id = [group["group_id"] for group in cluster.show_volume("data")["groups"]]
+    cluster.start(targets=4, drive_size="4G")
+    wait_for_running_targets(cluster, 4)
+    cluster.run("target", "drain", "target-4")
+    cluster.kill("target-1")
+    cluster.wait_until_removed("target-1", "data")
+    cluster.wait_until_healthy()
+    write_label(cluster, "current")
+    force_recovery_without(cluster, "target-1", ["target-2", "target-3"])
+    write_label(cluster, "outdated")
+
+    connect_all_targets(cluster)
+    entries = f"{first_id}:target-1,{first_id}:target-4,{second_id}:target-2,{second_id}:target-3"
+    result = cluster.run("cluster", "recover-metadata", set_aside=entries, check=False)
+    assert_refused(result, "--accept-mixed-volumes")
+    cluster.run("cluster", "recover-metadata", set_aside="target-1,target-4")
+    cluster.wait_until_healthy()
+    assert read_labels(cluster) == {"current"}
