@@ -89,7 +89,8 @@ typedef enum twinblock_threading {
   TWINBLOCK_THREADING_LIBRARY = 0,
   /* The thread that opens the node runs the event loop, inside twinblock_poll and the blocking functions, and
    * only that thread may use the node. This has the lowest latency. The thread must run the loop at least
-   * once a second: 8 s without it fence the node's shared attachments. */
+   * once a second: a shared attachment is fenced after its volume's fence timeout, by default 8 s, without
+   * it. */
   TWINBLOCK_THREADING_CALLER = 1
 } twinblock_threading;
 
@@ -243,7 +244,9 @@ typedef enum twinblock_operation {
   /* Within one block: atomically writes `data` if the range equals `expected`. */
   TWINBLOCK_OPERATION_COMPARE_AND_WRITE = 4,
   /* Completed writes are already durable, so this only asks the targets whether the attachment is fenced. */
-  TWINBLOCK_OPERATION_FLUSH = 5
+  TWINBLOCK_OPERATION_FLUSH = 5,
+  /* Since API level 3, and only for twinblock_submit_io. See twinblock_fetch_and_add. */
+  TWINBLOCK_OPERATION_FETCH_AND_ADD = 6
 } twinblock_operation;
 
 typedef struct twinblock_request {
@@ -263,13 +266,17 @@ typedef struct twinblock_request {
  * order. */
 TWINBLOCK_API twinblock_status twinblock_submit(twinblock_volume* volume, const twinblock_request* request);
 
+/* Since API level 3. A fault may add the addend more than once, so that the counter skips values. In
+ * exchange, concurrent additions on a shared volume take one write together. */
+#define TWINBLOCK_IO_ALLOW_GAPS 1U
+
 /* Like twinblock_request, with several buffers and the result of a miscompare. */
 typedef struct twinblock_io_request {
   size_t struct_size;
   twinblock_operation operation;
-  uint32_t flags; /* None is defined. */
+  uint32_t flags; /* FETCH_AND_ADD: TWINBLOCK_IO_ALLOW_GAPS */
   uint64_t offset_bytes;
-  uint64_t size_bytes;
+  uint64_t size_bytes; /* Ignored by FETCH_AND_ADD, like `buffers`. */
   /* The output of READ, or the data of WRITE and COMPARE_AND_WRITE. Each may have any length, and the lengths
    * add up to size_bytes. */
   const struct iovec* buffers;
@@ -278,6 +285,9 @@ typedef struct twinblock_io_request {
   void* current;        /* COMPARE_AND_WRITE: see twinblock_compare_and_exchange. May be NULL. */
   twinblock_callback callback;
   void* user_data;
+  /* Since API level 3, for FETCH_AND_ADD. */
+  uint64_t addend;
+  uint64_t* previous_value;
 } twinblock_io_request;
 
 /* As twinblock_submit. It also copies the array `buffers`. */
@@ -303,6 +313,12 @@ TWINBLOCK_API twinblock_status twinblock_compare_and_write(twinblock_volume* vol
 TWINBLOCK_API twinblock_status twinblock_compare_and_exchange(twinblock_volume* volume, uint64_t offset_bytes,
                                                               const void* expected, const void* data,
                                                               size_t size_bytes, void* current);
+/* Since API level 3. Atomically adds `addend`, modulo 2^64, to the little-endian counter of 8 bytes at
+ * `offset_bytes`, which is a multiple of 8. Only a success stores `previous_value`. After a failure the
+ * addition may have taken effect, like any write. `flags` is 0 or TWINBLOCK_IO_ALLOW_GAPS. */
+TWINBLOCK_API twinblock_status twinblock_fetch_and_add(twinblock_volume* volume, uint64_t offset_bytes,
+                                                       uint64_t addend, uint32_t flags,
+                                                       uint64_t* previous_value);
 /* Each buffer may have any length. The sum is a multiple of 512 bytes. */
 TWINBLOCK_API twinblock_status twinblock_read_vectored(twinblock_volume* volume, uint64_t offset_bytes,
                                                        const struct iovec* buffers, size_t buffer_count);

@@ -106,6 +106,10 @@ class Volume {
     return twinblock_compare_and_exchange(get_handle(), offset_bytes, expected.data(), data.data(),
                                           data.size(), expected.data());
   }
+  [[nodiscard]] twinblock_status fetch_and_add(uint64_t offset_bytes, uint64_t addend, uint32_t flags,
+                                               uint64_t& previous_value) {
+    return twinblock_fetch_and_add(get_handle(), offset_bytes, addend, flags, &previous_value);
+  }
   [[nodiscard]] twinblock_status read_vectored(uint64_t offset_bytes, std::span<const iovec> buffers) {
     return twinblock_read_vectored(get_handle(), offset_bytes, buffers.data(), buffers.size());
   }

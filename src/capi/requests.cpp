@@ -4,6 +4,10 @@
 #include "capi/sized_struct.h"
 
 namespace twinblock {
+
+template <>
+constexpr size_t kMinStructSizeBytes<twinblock_io_request> = offsetof(twinblock_io_request, addend);
+
 namespace {
 
 static_assert(TWINBLOCK_MAX_TRANSFER_SIZE == kMaxIoSizeBytes && TWINBLOCK_BLOCK_SIZE == kBlockSize &&
@@ -13,6 +17,8 @@ struct Request : twinblock_request {
   void* current = nullptr;
   std::vector<iovec> buffers;     // In place of `output` or `data`, if there are several. None is empty.
   int64_t access_generation = 0;  // That of the volume when the caller's thread accepted the request.
+  Addition addition;
+  uint64_t* previous_value = nullptr;  // Set exactly for a fetch-and-add.
 };
 
 Status check_buffer(const twinblock_request& request, const void* buffer, std::string_view name) {
@@ -45,13 +51,25 @@ Status set_buffers(Request& request, const iovec* buffers, size_t buffer_count) 
   return {};
 }
 
+Status set_addition(Request& request, uint64_t addend, uint32_t flags, uint64_t* previous_value) {
+  if ((flags & ~TWINBLOCK_IO_ALLOW_GAPS) != 0)
+    return make_error(ErrorCode::kInvalidArgument, "unknown flags {:#x}", flags);
+  if (previous_value == nullptr) return {ErrorCode::kInvalidArgument, "previous_value must not be NULL"};
+  request.size_bytes = sizeof(uint64_t);
+  request.addition = {.addend = addend, .allows_gaps = flags != 0};
+  request.previous_value = previous_value;
+  return {};
+}
+
 Result<Request> convert_io_request(const twinblock_io_request* pointer) {
   const auto source = load_sized_struct(pointer, "request");
   if (!source.is_ok()) return source.get_status();
   if (source->callback == nullptr)
     return Status(ErrorCode::kInvalidArgument, "request->callback must not be NULL");
   const int operation = load_enumerator(source->operation);
-  if (operation < TWINBLOCK_OPERATION_READ || operation > TWINBLOCK_OPERATION_FLUSH || source->flags != 0)
+  const bool is_addition = operation == TWINBLOCK_OPERATION_FETCH_AND_ADD;
+  if (!is_addition &&
+      (operation < TWINBLOCK_OPERATION_READ || operation > TWINBLOCK_OPERATION_FLUSH || source->flags != 0))
     return make_error(ErrorCode::kInvalidArgument, "unknown operation {} or flags {:#x}", operation,
                       source->flags);
   Request request{{.operation = source->operation,
@@ -61,6 +79,10 @@ Result<Request> convert_io_request(const twinblock_io_request* pointer) {
                    .callback = source->callback,
                    .user_data = source->user_data},
                   source->current};
+  if (is_addition) {
+    TWINBLOCK_RETURN_IF_ERROR(set_addition(request, source->addend, source->flags, source->previous_value));
+    return request;
+  }
   if (operation == TWINBLOCK_OPERATION_WRITE_ZEROES || operation == TWINBLOCK_OPERATION_FLUSH) return request;
   TWINBLOCK_RETURN_IF_ERROR(set_buffers(request, source->buffers, source->buffer_count));
   if (request.size_bytes == source->size_bytes) return request;
@@ -69,7 +91,7 @@ Result<Request> convert_io_request(const twinblock_io_request* pointer) {
 }
 
 // The attachment checks offsets and sizes.
-Status check_request(const twinblock_request& request) {
+Status check_request(const Request& request) {
   switch (const int operation = load_enumerator(request.operation)) {
     case TWINBLOCK_OPERATION_READ:
       return check_buffer(request, request.output, "output");
@@ -81,6 +103,9 @@ Status check_request(const twinblock_request& request) {
     case TWINBLOCK_OPERATION_WRITE_ZEROES:
     case TWINBLOCK_OPERATION_FLUSH:
       return {};
+    case TWINBLOCK_OPERATION_FETCH_AND_ADD:
+      if (request.previous_value != nullptr) return {};
+      return {ErrorCode::kInvalidArgument, "TWINBLOCK_OPERATION_FETCH_AND_ADD needs twinblock_submit_io"};
     default:
       return make_error(ErrorCode::kInvalidArgument, "unknown operation {}", operation);
   }
@@ -127,6 +152,13 @@ Task<Status> run_vectored_operation(Attachment& attachment, const Request& reque
   co_return status;
 }
 
+Task<Status> run_addition(Attachment& attachment, const Request& request) {
+  Addition addition = request.addition;
+  const Status status = co_await attachment.fetch_and_add(request.offset_bytes, addition);
+  if (status.is_ok()) *request.previous_value = addition.previous_value;
+  co_return status;
+}
+
 // F7. The event loop may have learned of a preemption and of the release since the request was accepted.
 bool is_aborted_write(const Attachment& attachment, const Request& request) {
   return request.access_generation != attachment.get_access_generation() &&
@@ -142,6 +174,7 @@ Task<Status> refuse_aborted_write() {
 // `request` must outlive the task.
 Task<Status> create_operation(Attachment& attachment, const Request& request) {
   if (is_aborted_write(attachment, request)) return refuse_aborted_write();
+  if (request.previous_value != nullptr) return run_addition(attachment, request);
   if (request.buffers.empty()) return create_contiguous_operation(attachment, request, request.current);
   return run_vectored_operation(attachment, request);
 }
@@ -252,6 +285,13 @@ twinblock_status twinblock_compare_and_exchange(twinblock_volume* volume, uint64
   return run_blocking_request(
       volume, {TWINBLOCK_OPERATION_COMPARE_AND_WRITE, offset_bytes, size_bytes, nullptr, data, expected},
       current);
+}
+
+twinblock_status twinblock_fetch_and_add(twinblock_volume* volume, uint64_t offset_bytes, uint64_t addend,
+                                         uint32_t flags, uint64_t* previous_value) {
+  Request request{{TWINBLOCK_OPERATION_FETCH_AND_ADD, offset_bytes}};
+  const Status status = set_addition(request, addend, flags, previous_value);
+  return status.is_ok() ? wait_for_request(volume, std::move(request)) : report_status(status);
 }
 
 twinblock_status twinblock_read_vectored(twinblock_volume* volume, uint64_t offset_bytes,

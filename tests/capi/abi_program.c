@@ -44,6 +44,25 @@ static void check_io(twinblock_node* node, twinblock_volume* volume) {
   CHECK(twinblock_compare_and_write(volume, kSize, zeros, first, kSize) == TWINBLOCK_OK);
   CHECK(twinblock_discard(volume, twinblock_get_size_bytes(volume), kSize) == TWINBLOCK_OUT_OF_RANGE);
   CHECK(twinblock_flush(volume) == TWINBLOCK_OK && !twinblock_is_fenced(volume));
+#ifdef TWINBLOCK_API_LEVEL
+  /* API level 3 has extended this structure. */
+  const struct iovec buffer = {output, kSize};
+  twinblock_io_request* io_request = allocate_before_guard_page(sizeof(*io_request));
+  *io_request = (twinblock_io_request){sizeof(*io_request),
+                                       TWINBLOCK_OPERATION_READ,
+                                       0,
+                                       kSize,
+                                       kSize,
+                                       &buffer,
+                                       1,
+                                       NULL,
+                                       NULL,
+                                       store_status,
+                                       &status};
+  CHECK(twinblock_submit_io(volume, io_request) == TWINBLOCK_OK);
+  CHECK(twinblock_poll(node, -1, NULL) == TWINBLOCK_OK && status == TWINBLOCK_OK &&
+        memcmp(output, first, kSize) == 0);
+#endif
 }
 
 static void check_reservation(twinblock_volume* volume) {

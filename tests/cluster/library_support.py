@@ -74,6 +74,12 @@ class LibraryVolume:
     def write_data(self, data, offset_bytes=0):
         return self.call_function("write", offset_bytes, data, len(data))
 
+    def fetch_and_add(self, addend, offset_bytes=0):
+        """Returns the previous value, or the status of a failure."""
+        value = ctypes.c_uint64()
+        status = self.call_function("fetch_and_add", offset_bytes, addend, 0, ctypes.byref(value))
+        return value.value if status == "OK" else status
+
     def submit_write(self, data, offset_bytes=0, on_completion=lambda: None):
         """Returns a queue that gets the status. `on_completion` then runs on the event loop."""
         statuses = SimpleQueue()

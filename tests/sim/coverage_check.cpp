@@ -22,6 +22,8 @@ RunOptions get_search_options(const std::string& mark) {
       {"copy_of_deleted_volume", {.allowed_faults = {"drain", "target_pause", "volume_change"}}},
       {"drive_opened_late", {.allowed_faults = {"clock", "slow_drive", "target_crash"}}},
       {"l4_rewrite", {.allowed_faults = {"last_commit_rot"}, .destroys_data = true}},
+      {"l9_write_disproved", {.allowed_faults = {"counter_load"}}},
+      {"l9_write_stored", {.allowed_faults = {"counter_load"}}},
       {"manager_automatic_salvage", {.allowed_faults = {"eviction_and_failure"}}},
       {"manager_command_joined", {.allowed_faults = {"fence", "manager_pause", "target_pause"}}},
       {"manager_map_repair", {.allowed_faults = {"transient_map_rot"}, .destroys_data = true}},

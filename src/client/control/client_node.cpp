@@ -9,6 +9,7 @@
 #include "client/control/shard_probe.h"
 #include "client/control/slow_replica_reporter.h"
 #include "client/io/volume_attachment.h"
+#include "protocol/fence_timeout.h"
 #include "protocol/manager_connection.h"
 #include "protocol/names.h"
 #include "protocol/slowness.h"
@@ -16,7 +17,6 @@
 namespace twinblock {
 namespace {
 
-constexpr Duration kSelfFencingPause = 8s;   // F2
 constexpr Duration kReleaseRetryDelay = 1s;  // A manager with stale metadata refuses at once.
 constexpr Duration kCancellationPollInterval = 5ms;
 constexpr Duration kManagerSilenceLimit = 1500ms;
@@ -355,10 +355,10 @@ void Node::report_slow_replicas() {
 }
 
 void Node::handle_pause(Duration gap) {
-  if (gap < kSelfFencingPause) return;
   const auto gap_ms = std::chrono::duration_cast<std::chrono::milliseconds>(gap).count();
   for (const auto& [id, attachment] : attachments_) {
     if (attachment->get_mode() != pb::ATTACHMENT_MODE_SHARED || attachment->is_fenced()) continue;
+    if (gap < get_fence_timeout(attachment->get_volume_state().volume())) continue;  // F2
     mark_coverage("client_self_fence");
     attachment->get_control().fence(fmt::format("fenced itself after a pause of {} ms", gap_ms));
     start_release(id, attachment->get_control().get_volume_id());

@@ -6,6 +6,7 @@
 #include "base/bytes.h"
 #include "base/ids.h"
 #include "base/status.h"
+#include "client/io/addition.h"
 #include "client/io/block_status.h"
 #include "client/io/io_timeout.h"
 #include "client/io/write_options.h"
@@ -78,6 +79,10 @@ class Attachment {
                                             ByteSpan /*data*/, MutableByteSpan /*current*/,
                                             WriteOptions /*options*/ = {}) {
     co_return Status(ErrorCode::kInvalidArgument, "this attachment has no compare-and-exchange");
+  }
+  // Atomic. `offset_bytes` is a multiple of 8, and `addition` must outlive the task.
+  virtual Task<Status> fetch_and_add(uint64_t /*offset_bytes*/, Addition& /*addition*/) {
+    co_return Status(ErrorCode::kInvalidArgument, "this attachment has no fetch-and-add");
   }
   // Completed writes are already durable, so this only reports a fence that this node knows of.
   virtual Task<Status> flush() = 0;

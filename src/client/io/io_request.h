@@ -1,11 +1,12 @@
 #pragma once
 
 #include "base/bytes.h"
+#include "client/io/addition.h"
 #include "client/io/write_options.h"
 
 namespace twinblock {
 
-enum class IoKind : uint8_t { kRead, kBlockStatus, kWrite, kWriteZeroes, kCompareAndWrite };
+enum class IoKind : uint8_t { kRead, kBlockStatus, kWrite, kWriteZeroes, kCompareAndWrite, kFetchAndAdd };
 
 // One application request. See Attachment for the limits, and for how long the buffers must stay valid.
 struct IoRequest {
@@ -16,6 +17,7 @@ struct IoRequest {
   ByteSpan expected;       // kCompareAndWrite.
   MutableByteSpan output;  // kRead. Optional for kCompareAndWrite, which fills it after a miscompare.
   WriteOptions options;
+  Addition* addition = nullptr;  // kFetchAndAdd.
 
   bool is_write() const { return kind != IoKind::kRead && kind != IoKind::kBlockStatus; }
   uint64_t get_transfer_bytes() const {

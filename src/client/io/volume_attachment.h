@@ -75,6 +75,12 @@ class VolumeAttachment final : public Attachment {
   Task<Result<BlockStatus>> get_block_status(ByteRange range) override {
     return queue_.get_block_status(range);
   }
+  Task<Status> fetch_and_add(uint64_t offset_bytes, Addition& addition) override {
+    return queue_.run_request({.kind = IoKind::kFetchAndAdd,
+                               .offset_bytes = offset_bytes,
+                               .size_bytes = sizeof(uint64_t),
+                               .addition = &addition});
+  }
 
  private:
   AttachmentControl control_;

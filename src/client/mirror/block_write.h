@@ -1,6 +1,7 @@
 // What locked and unlocked writes share.
 #pragma once
 
+#include "client/io/addition.h"
 #include "client/mirror/replica_fan_out.h"
 #include "client/mirror/rollback_guard.h"
 
@@ -20,7 +21,7 @@ struct VersionedWrite {
   RunList runs;
 };
 
-// A partial write or a compare-and-write, within one block.
+// A partial write, a compare-and-write or a fetch-and-add, within one block.
 struct BlockUpdate {
   BlockRange range;
   size_t offset_bytes = 0;
@@ -28,8 +29,13 @@ struct BlockUpdate {
   ByteSpan data;
   MutableByteSpan current;  // Receives the compared bytes when merge_update() miscompares. May be empty.
   bool allocates_zeroes = false;
+  Addition* addition = nullptr;  // In place of `data`. Each apply_update() sets its previous value.
+
+  bool allows_gaps() const { return addition != nullptr && addition->allows_gaps; }
 };
 
+// Returns the previous value.
+uint64_t add_to_counter(MutableByteSpan block, size_t offset_bytes, uint64_t addend);
 // Returns false, and changes nothing, on a miscompare.
 bool apply_update(const BlockUpdate& update, MutableByteSpan block);
 // Sets `block` to `base` with the update applied. Fails with kMiscompare or kDataLoss.

@@ -158,6 +158,9 @@ Task<Status> GroupChannel::write_exclusively(const IoContext& io, BlockRange ran
 }
 
 Task<Status> GroupChannel::update_block(const IoContext& io, BlockUpdate update) {
+  // L10: the lock owner combines the additions of one attachment too.
+  if (update.allows_gaps() && !io_state_.is_exclusive)
+    co_return co_await locked_writer_.update_block(io, update);
   // On a shared attachment, this only keeps its own updates from competing for the lock on the targets.
   LocalBlockLocks::Lock local_lock(local_locks_, io, update.range, true, &update);
   TWINBLOCK_CO_RETURN_IF_ERROR(co_await local_lock.wait_for_grant());

@@ -52,7 +52,9 @@ void LocalBlockLocks::Lock::merge_waiting_updates(MutableByteSpan block) {
   for (auto later = std::next(table_.locks_.iterator_to(*this)); later != table_.locks_.end(); ++later) {
     if (!has_conflict(*later)) continue;
     const BlockUpdate* const update = later->update_;
-    if (update == nullptr || !update->expected.empty() || (get_sector_mask(*update) & sector_mask) != 0 ||
+    // A merged update runs again after a failure, which would repeat an addition.
+    if (update == nullptr || update->addition != nullptr || update_->addition != nullptr ||
+        !update->expected.empty() || (get_sector_mask(*update) & sector_mask) != 0 ||
         later->io_.get_access_generation() != io_.get_access_generation() ||
         !later->io_.get_write_options().approve_transmission()) {
       return;

@@ -28,14 +28,19 @@ constexpr size_t kMaxPendingUnlockCount = 256;
 // One attempt to lock. Its destructor releases whatever was granted or queued.
 class LockedWriter::BlockLock {
  public:
-  BlockLock(LockedWriter& writer, const BlockRange& blocks)
-      : range(blocks), id(LockId{++writer.last_lock_id_}), writer_(writer) {}
+  BlockLock(LockedWriter& writer, const BlockRange& blocks, ReplicaMask replicas)
+      : range(blocks), id(LockId{++writer.last_lock_id_}), replica_mask(replicas), writer_(writer) {}
   BlockLock(const BlockLock&) = delete;
   BlockLock& operator=(const BlockLock&) = delete;
-  ~BlockLock() { writer_.io_state_.background_tasks.spawn(writer_.unlock_block(range, id)); }
+  ~BlockLock() {
+    writer_.io_state_.background_tasks.spawn(writer_.unlock_block(range, id, first_batch_value));
+  }
 
   const BlockRange range;
   const LockId id;
+  const ReplicaMask replica_mask;             // Of the epoch in which it was requested.
+  bool is_write_disproved = false;            // L9: no replica has admitted its write, and none will.
+  std::optional<uint64_t> first_batch_value;  // L10. Set only once the write is acknowledged.
 
  private:
   LockedWriter& writer_;
@@ -44,17 +49,25 @@ class LockedWriter::BlockLock {
 struct LockedWriter::LockedRead {
   Token token{};
   RunBuffer content;
+  uint64_t batch_sum = 0;  // L10: of the other additions that the write must include.
+  std::optional<uint64_t>
+      combined_value;  // L10: another holder has made the addition, and nothing is locked.
 
   Version get_version() const { return content.runs.empty() ? Version{} : content.runs.front().version; }
 };
 
-Task<> LockedWriter::unlock_block(BlockRange range, LockId lock_id) {
+Task<> LockedWriter::unlock_block(BlockRange range, LockId lock_id,
+                                  std::optional<uint64_t> first_batch_value) {
   ++pending_unlock_count_;
   for (Status status = ErrorCode::kStaleEpoch; status.get_code() == ErrorCode::kStaleEpoch;) {
     const IoContext io(io_state_.requester, io_state_.clock, kNoDeadline);
     const EpochContext context(io, group_);
     ReplicaFanOut fan_out(context, range);
     fan_out.get_header().lock_id = lock_id;
+    if (first_batch_value) {
+      fan_out.get_header().flags |= kUnlockCompletesBatch.mask;
+      fan_out.get_header().grant_count = *first_batch_value;
+    }
     if (context.members.is_serving) {
       fan_out.send(context.members.all, Opcode::kUnlock);
     } else {
@@ -67,7 +80,7 @@ Task<> LockedWriter::unlock_block(BlockRange range, LockId lock_id) {
 
 // Fails with kLockBusy if a try-lock failed.
 Task<Status> LockedWriter::lock_and_read(const EpochContext& context, const BlockLock& lock,
-                                         LockedRead& read) {
+                                         const BlockUpdate& update, LockedRead& read) {
   Environment& environment = context.io.get_environment();
   const int owner = context.members.get_lock_owner();
   const ReadMode version_mode =
@@ -79,10 +92,22 @@ Task<Status> LockedWriter::lock_and_read(const EpochContext& context, const Bloc
   ReplicaFanOut fan_out(context, lock.range, &views);
   fan_out.get_header().lock_id = lock.id;
   if (!is_owner_first) fan_out.get_header().flags |= kRequestTryLock;
+  if (update.allows_gaps()) {
+    fan_out.get_header().flags |= kLockCombinesAdditions.mask;
+    fan_out.get_header().argument = update.offset_bytes;
+    fan_out.get_header().grant_count = update.addition->addend;
+  }
   fan_out.send(to_mask(owner), Opcode::kLock, ReadMode::kData);
   if (is_owner_first) {
     TWINBLOCK_CO_RETURN_IF_ERROR(co_await fan_out);
     if (fan_out.get_refused_mask() != 0) co_return ErrorCode::kLockBusy;
+    if (const ReplyHeader& reply = fan_out.get_reply(owner);
+        update.allows_gaps() && (reply.flags & kReplyAdditionCombined) != 0) {
+      contended_until_ = environment.get_time() + kContentionWindow;
+      rollback_guard_.record_read(lock.range.segment, to_span(views[owner].content.runs));  // C5
+      read.combined_value = to_integer(reply.range_lock_token);
+      co_return Status();
+    }
   }
   fan_out.send(context.members.all & ~to_mask(owner), Opcode::kLock, version_mode);
   TWINBLOCK_CO_RETURN_IF_ERROR(co_await fan_out);
@@ -97,11 +122,12 @@ Task<Status> LockedWriter::lock_and_read(const EpochContext& context, const Bloc
     TWINBLOCK_CO_RETURN_IF_ERROR(co_await fan_out);
   }
   read.token = fan_out.get_reply(owner).token;
+  if (update.allows_gaps()) read.batch_sum = to_integer(fan_out.get_reply(owner).range_lock_token);
   co_return co_await resolve_views(context, lock.range, views, read.content);
 }
 
 // Fails with kLockNotHeld if no replica has held the lock throughout.
-Task<Status> LockedWriter::write_under_lock(const EpochContext& context, const BlockLock& lock,
+Task<Status> LockedWriter::write_under_lock(const EpochContext& context, BlockLock& lock,
                                             const VersionedWrite& write) {
   ReplicaFanOut fan_out(context, write.range);
   fan_out.get_header().lock_id = lock.id;
@@ -109,8 +135,15 @@ Task<Status> LockedWriter::write_under_lock(const EpochContext& context, const B
   fan_out.send_write(Opcode::kLockedWrite);
   TWINBLOCK_CO_RETURN_IF_ERROR(co_await fan_out);
   if (const ReplicaMask refused_mask = fan_out.get_refused_mask(); refused_mask != 0) {
-    if (refused_mask == context.members.all && is_rule_enabled(ProtocolRule::kL4Continuity))
-      co_return ErrorCode::kLockNotHeld;
+    if (refused_mask == context.members.all && is_rule_enabled(ProtocolRule::kL4Continuity)) {
+      // L9. Only a replica that granted the lock sets a flag, so an equal count means the same replicas.
+      uint8_t common_flags = refused_mask == lock.replica_mask ? UINT8_MAX : 0;
+      for (int index = 0; index < context.members.get_replica_count(); ++index)
+        common_flags &= fan_out.get_reply(index).flags;
+      lock.is_write_disproved = (common_flags & kReplyVersionNeverHeld) != 0;
+      if ((common_flags & kReplyVersionReceived) == 0) co_return ErrorCode::kLockNotHeld;
+      mark_coverage("l9_write_stored");
+    }
     mark_coverage("l4_resend");
     fan_out.send(refused_mask, Opcode::kRepairWrite);
     TWINBLOCK_CO_RETURN_IF_ERROR(co_await fan_out);
@@ -168,9 +201,13 @@ Task<Status> LockedWriter::run_update(const IoContext& io, const BlockUpdate& up
       co_return status;
     }
 
-    const BlockLock lock(*this, update.range);
+    BlockLock lock(*this, update.range, context.members.all);
     LockedRead read;
-    Status status = co_await lock_and_read(context, lock, read);
+    Status status = co_await lock_and_read(context, lock, update, read);
+    if (read.combined_value) {
+      update.addition->previous_value = *read.combined_value;
+      co_return Status();
+    }
     if (status.get_code() == ErrorCode::kLockBusy) {
       mark_coverage("client_try_lock_failed");
       backoff = std::clamp(2 * backoff, kMinimumBackoff, kMaximumBackoff);
@@ -180,6 +217,7 @@ Task<Status> LockedWriter::run_update(const IoContext& io, const BlockUpdate& up
     TWINBLOCK_CO_RETURN_IF_ERROR(status);
 
     const Version base_version = read.get_version();
+    const bool is_first_write = !sent;
     if (sent && base_version == sent->own_version && !read.content.runs.front().has_flag(kRunLost)) {
       if (read.content.runs.front().has_data() || sent->block.empty()) {
         mark_coverage("l4_done");
@@ -195,6 +233,7 @@ Task<Status> LockedWriter::run_update(const IoContext& io, const BlockUpdate& up
       if (sent) mark_coverage("l4_redo");
       sent = {base_version, {base_version.major, to_integer(read.token)}};  // L2
       TWINBLOCK_CO_RETURN_IF_ERROR(merge_update(update, read.content, sent->block));
+      if (update.allows_gaps()) add_to_counter(sent->block, update.offset_bytes, read.batch_sum);
       if (is_redundant_zero_update(update, read.content)) {
         if (!may_be_replaced_by_recovery(read.content, context.members.epoch)) co_return Status();
         // Adjacent blocks get the same version, so that they share a map entry.
@@ -211,7 +250,14 @@ Task<Status> LockedWriter::run_update(const IoContext& io, const BlockUpdate& up
       const EpochContext write_context(io, group_);
       status = co_await write_under_lock(write_context, lock, write);
     } while (status.get_code() == ErrorCode::kStaleEpoch);
+    if (status.is_ok() && update.allows_gaps())
+      lock.first_batch_value = update.addition->previous_value + update.addition->addend;
     if (status.get_code() != ErrorCode::kLockNotHeld) co_return status;
+    if (update.allows_gaps()) sent.reset();  // The next grant has another batch.
+    if (is_first_write && lock.is_write_disproved) {
+      mark_coverage("l9_write_disproved");
+      sent.reset();
+    }
   }
 }
 

@@ -19,10 +19,10 @@ class LockedWriter {
 
   Task<Status> run_update(const IoContext& io, const BlockUpdate& update);
   Task<> track_lock_holder(const IoContext& io, BlockRange range, Status& conflict);
-  Task<Status> lock_and_read(const EpochContext& context, const BlockLock& lock, LockedRead& read);
-  Task<Status> write_under_lock(const EpochContext& context, const BlockLock& lock,
-                                const VersionedWrite& write);
-  Task<> unlock_block(BlockRange range, LockId lock_id);
+  Task<Status> lock_and_read(const EpochContext& context, const BlockLock& lock, const BlockUpdate& update,
+                             LockedRead& read);
+  Task<Status> write_under_lock(const EpochContext& context, BlockLock& lock, const VersionedWrite& write);
+  Task<> unlock_block(BlockRange range, LockId lock_id, std::optional<uint64_t> first_batch_value);
 
   AttachmentIoState& io_state_;
   MirrorGroup& group_;

@@ -9,10 +9,11 @@
 #include "manager/outbox.h"
 #include "manager/state/cluster_state.h"
 #include "manager/volumes/volume_reconciler.h"
+#include "protocol/fence_timeout.h"
 
 namespace twinblock::manager {
 
-constexpr Duration kAttachmentSilenceLimit = 8s;  // F2
+constexpr Duration kAttachmentSilenceLimit = kDefaultFenceTimeout;  // F2
 
 class AttachmentRegistry {
  public:
@@ -79,6 +80,8 @@ class AttachmentRegistry {
   bool are_most_nodes_silent_ = false;
 };
 
+// F2: the silence after which the attachment is fenced if it blocks others.
+Duration get_silence_limit(const Attachment& attachment);
 // Whether the node has the name and the credential under which the attachment was made.
 bool is_owner(const Node& node, const Attachment& attachment);
 bool is_node_allowed(const Volume& volume, const Node& node);

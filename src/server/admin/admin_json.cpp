@@ -3,6 +3,7 @@
 #include <boost/algorithm/hex.hpp>
 #include <boost/algorithm/string/case_conv.hpp>
 
+#include "protocol/fence_timeout.h"
 #include "protocol/sector_size.h"
 
 namespace twinblock {
@@ -91,6 +92,7 @@ Json convert_to_json(const Message& message) {
 Json convert_volume_to_json(const pb::AdminReply& reply) {
   Json volume = convert_to_json(reply.volume().volume());
   volume["sector_size_bytes"] = decode_sector_size(reply.volume().volume().sector_size_bytes());
+  volume["fence_timeout_seconds"] = get_fence_timeout(reply.volume().volume()) / 1s;
   volume["used_bytes"] = reply.used_bytes();
   volume["reservation"] = convert_to_json(reply.volume().reservation());
   volume["attachments"] = convert_to_json(reply.volume())["attachments"];

@@ -62,6 +62,17 @@ void LockTable::release_attachment(AttachmentId attachment_id) {
   attachments_.erase(attachment_id);
 }
 
+void LockTable::revoke_locks(AttachmentId attachment_id) {
+  std::erase_if(locks_, [&](const LockMap::value_type& entry) {
+    const BlockLock& lock = entry.second;
+    if (lock.holder.attachment_id != attachment_id) return false;
+    TWINBLOCK_CHECK(lock.queue.empty());
+    mark_coverage("l9_lock_revoked");
+    attachments_.at(attachment_id).revoked_locks[lock.holder.lock_id] = lock.write_state;
+    return true;
+  });
+}
+
 std::optional<Token> LockTable::issue_tokens(uint64_t token_count) {
   if (token_counter_ >= kMaxTokenCounter) return std::nullopt;
   return make_token(epoch_, std::exchange(token_counter_, token_counter_ + token_count) + 1);
@@ -85,13 +96,35 @@ bool LockTable::find_grant_after(const BlockRange& range, uint64_t grant_count) 
   return entry->second.full() && retried_writes_.has_grant_after(range, grant_count).value_or(true);
 }
 
-void LockTable::grant_lock(LockMap::value_type& entry, const LockHolder& holder, bool is_lock_owner) {
+void LockTable::grant_lock(LockMap::value_type& entry, const QueueEntry& request, bool is_lock_owner) {
   BlockLock& lock = entry.second;
-  lock.holder = holder;
+  const LockHolder& holder = lock.holder = request.holder_;
+  lock.connection_id = request.connection_id_;
+  lock.is_disconnected = false;
+  lock.write_state = WriteState::kNone;
   lock.token = is_lock_owner ? make_token(epoch_, ++token_counter_) : Token{};
   lock.grant_time = environment_.get_time();
   ++attachments_[holder.attachment_id].lock_count;
   record_grant(entry.first);
+  // L10. The batch is fixed now, so each member has arrived before the write that includes it is sent.
+  lock.batch_sum = 0;
+  for (QueueEntry& waiter : lock.queue) {
+    waiter.preceding_sum_.reset();
+    if (request.addition && waiter.addition &&
+        waiter.addition->offset_bytes == request.addition->offset_bytes)
+      waiter.preceding_sum_ = std::exchange(lock.batch_sum, lock.batch_sum + waiter.addition->addend);
+  }
+}
+
+void LockTable::complete_batch(BlockLock& lock, uint64_t first_value) {
+  for (auto position = lock.queue.begin(); position != lock.queue.end();) {
+    QueueEntry& waiter = *position++;
+    if (!waiter.preceding_sum_ && (is_rule_enabled(ProtocolRule::kL10FixedBatch) || !waiter.addition))
+      continue;
+    waiter.combined_addition = {first_value + waiter.preceding_sum_.value_or(lock.batch_sum),
+                                lock.write_version};
+    waiter.leave_queue();
+  }
 }
 
 LockTable::Outcome LockTable::request_lock(const BlockRange& block, QueueEntry& entry, bool is_lock_owner) {
@@ -108,7 +141,7 @@ LockTable::Outcome LockTable::request_lock(const BlockRange& block, QueueEntry& 
   }
   if (attachment.lock_count >= kMaxLockCount || token_counter_ >= kMaxTokenCounter) return Outcome::kRefused;
   if (!is_locked) {
-    grant_lock(*locks_.try_emplace(position, block), holder, is_lock_owner);
+    grant_lock(*locks_.try_emplace(position, block), entry, is_lock_owner);
     return Outcome::kGranted;
   }
   if (!is_lock_owner) return Outcome::kRefused;
@@ -134,24 +167,62 @@ LockTable::LockMap::iterator LockTable::release_lock(LockMap::iterator entry) {
   --attachments_.at(lock.holder.attachment_id).lock_count;
   if (lock.queue.empty()) return locks_.erase(entry);
   // A request that was resent on a new connection is in the queue twice.
-  const LockHolder next_holder = lock.queue.front().holder_;
-  dequeue_requests(lock, [&](const LockHolder& holder) { return holder == next_holder; });
-  grant_lock(*entry, next_holder, true);
+  const QueueEntry& next = lock.queue.front();
+  dequeue_requests(lock, [&](const LockHolder& holder) { return holder == next.holder_; });
+  grant_lock(*entry, next, true);
   return std::next(entry);
 }
 
-void LockTable::unlock(const BlockRange& block, const LockHolder& holder) {
-  auto& released_ids = attachments_[holder.attachment_id].released_ids;
+void LockTable::unlock(const BlockRange& block, const LockHolder& holder,
+                       std::optional<uint64_t> first_batch_value) {
+  AttachmentLocks& attachment = attachments_[holder.attachment_id];
+  attachment.lock_count -= attachment.revoked_locks.erase(holder.lock_id);
+  auto& released_ids = attachment.released_ids;
   released_ids.add(to_integer(holder.lock_id));
   if (released_ids.iterative_size() > kReleasedIntervalCount)
     released_ids.add({0, std::next(released_ids.begin())->lower()});
   const auto entry = locks_.find(block);
   if (entry == locks_.end()) return;
   if (entry->second.holder == holder) {
+    if (first_batch_value) complete_batch(entry->second, *first_batch_value);
     release_lock(entry);
   } else {
     dequeue_requests(entry->second, [&](const LockHolder& other) { return other == holder; });
   }
+}
+
+void LockTable::record_write_state(const BlockRange& block, const LockHolder& holder, Version version,
+                                   WriteState state) {
+  if (const auto entry = locks_.find(block); entry != locks_.end() && entry->second.holder == holder) {
+    entry->second.write_state = std::max(entry->second.write_state, state);
+    entry->second.write_version = version;
+  } else if (const std::optional<WriteState> previous_state = find_revoked_lock(holder)) {
+    attachments_.at(holder.attachment_id).revoked_locks[holder.lock_id] = std::max(*previous_state, state);
+  }
+}
+
+std::optional<LockTable::WriteState> LockTable::find_revoked_lock(const LockHolder& holder) const {
+  const auto attachment = attachments_.find(holder.attachment_id);
+  if (attachment == attachments_.end() || !attachment->second.revoked_locks.contains(holder.lock_id))
+    return std::nullopt;
+  return attachment->second.revoked_locks.at(holder.lock_id);
+}
+
+bool LockTable::mark_disconnected_locks(uint64_t connection_id) {
+  bool has_lock = false;
+  for (auto& [block, lock] : locks_) {
+    if (lock.connection_id == connection_id) has_lock = lock.is_disconnected = true;
+  }
+  return has_lock;
+}
+
+std::map<AttachmentId, bool> LockTable::list_stalled_holders() const {
+  std::map<AttachmentId, bool> holders;
+  for (const auto& [block, lock] : locks_) {
+    if (lock.is_disconnected || environment_.get_time() - lock.grant_time >= kOldLockAge)
+      holders[lock.holder.attachment_id] |= lock.is_disconnected;
+  }
+  return holders;
 }
 
 void LockTable::collect_grant_times(std::map<AttachmentId, TimePoint>& grant_times) const {

@@ -1,5 +1,5 @@
-// The in-memory ordering state of one replica: tokens (T5), grant counts (T6), block locks (L1, L3) and
-// range locks (L5).
+// The in-memory ordering state of one replica: tokens (T5), grant counts (T6), block locks (L1, L3, L9, L10)
+// and range locks (L5).
 #pragma once
 
 #include <boost/circular_buffer.hpp>
@@ -22,6 +22,17 @@ struct LockHolder {
   bool operator==(const LockHolder&) const = default;
 };
 
+// L10: what a lock request will add to a counter of its block.
+struct CounterAddition {
+  uint32_t offset_bytes = 0;
+  uint64_t addend = 0;
+};
+
+struct CombinedAddition {
+  uint64_t previous_value = 0;
+  Version version;  // Of the write that includes it.
+};
+
 class LockTable {
  public:
   // For each attachment: its held and queued locks, and the intervals of released ids that are remembered
@@ -30,26 +41,35 @@ class LockTable {
   static constexpr size_t kReleasedIntervalCount = 128;
   // For each volume. A write whose grant count is older than these gets kRetry.
   static constexpr size_t kRecordedGrantCount = 256;
+  static constexpr Duration kOldLockAge = 1s;  // From which a lock is reported to the manager.
 
   // A position in the queue of a block. Destroying it leaves the queue.
   class QueueEntry : public AutoUnlinkHook {
    public:
-    QueueEntry(LockTable& table, LockHolder holder)
-        : table_(table), holder_(holder), outcome_(table.environment_) {}
+    QueueEntry(LockTable& table, LockHolder holder, uint64_t connection_id = 0)
+        : table_(table), holder_(holder), connection_id_(connection_id), outcome_(table.environment_) {}
     ~QueueEntry() { leave_queue(); }
 
     // Resumes when the entry has been granted or rejected; find_token() tells which.
     [[nodiscard]] Waiter wait() { return outcome_.wait(); }
     void leave_queue();
 
+    std::optional<CounterAddition> addition;            // Set before request_lock().
+    std::optional<CombinedAddition> combined_addition;  // Set in place of a grant.
+
    private:
     friend class LockTable;
     LockTable& table_;
     LockHolder holder_;
+    uint64_t connection_id_;
+    std::optional<uint64_t>
+        preceding_sum_;  // Of the earlier members, if it is in the current holder's batch.
     WaitQueue outcome_;
   };
 
   enum class Outcome : uint8_t { kGranted, kQueued, kRefused };
+  // Of the write under a lock. It only rises.
+  enum class WriteState : uint8_t { kNone, kAdmitted, kStored };
 
   explicit LockTable(Environment& environment) : environment_(environment), combiner_(environment) {}
   ~LockTable() { reject_queued_requests(); }
@@ -60,6 +80,8 @@ class LockTable {
   void release_all();
   // F1.
   void release_attachment(AttachmentId attachment_id);
+  // L9. Call directly after begin_epoch(): within an epoch, two clients could each keep one replica's lock.
+  void revoke_locks(AttachmentId attachment_id);
   // For a deleted volume. An epoch can outlast any number of them.
   void erase_grants(VolumeId volume_id) { recent_grants_.erase(volume_id); }
 
@@ -79,8 +101,22 @@ class LockTable {
   std::optional<Token> find_token(const BlockRange& block, const LockHolder& holder) const;
   // The attachment that holds the lock, and for how long.
   std::optional<std::pair<AttachmentId, Duration>> find_holder(const BlockRange& block) const;
-  // Releases the lock, cancels its queued requests, and refuses its future ones.
-  void unlock(const BlockRange& block, const LockHolder& holder);
+  // Releases the lock, cancels its queued requests, and refuses its future ones. With `first_batch_value`,
+  // the members of its batch are complete (L10); otherwise they stay in the queue.
+  void unlock(const BlockRange& block, const LockHolder& holder,
+              std::optional<uint64_t> first_batch_value = {});
+  // L10. Precondition: the block is locked.
+  uint64_t get_batch_sum(const BlockRange& block) const { return locks_.at(block).batch_sum; }
+
+  // Also for a revoked lock, because its write may still be in the store.
+  void record_write_state(const BlockRange& block, const LockHolder& holder, Version version,
+                          WriteState state);
+  // Empty unless the lock was revoked, and has not ended otherwise since (L3).
+  std::optional<WriteState> find_revoked_lock(const LockHolder& holder) const;
+  // Returns whether a held lock was requested on that connection.
+  bool mark_disconnected_locks(uint64_t connection_id);
+  // The attachments with a disconnected lock (true), or else with one of at least kOldLockAge.
+  std::map<AttachmentId, bool> list_stalled_holders() const;
 
   // F2: lowers the entry of each attachment to the grant time of its oldest lock.
   void collect_grant_times(std::map<AttachmentId, TimePoint>& grant_times) const;
@@ -94,10 +130,16 @@ class LockTable {
     LockHolder holder;
     Token token{};
     TimePoint grant_time;
+    uint64_t connection_id = 0;
+    bool is_disconnected = false;
+    WriteState write_state = WriteState::kNone;
+    Version write_version;
+    uint64_t batch_sum = 0;
     IntrusiveList<QueueEntry> queue;
   };
   struct AttachmentLocks {
-    size_t lock_count = 0;
+    size_t lock_count = 0;  // Held, queued and revoked.
+    std::map<LockId, WriteState> revoked_locks;
     boost::icl::interval_set<uint64_t, std::less, boost::icl::closed_interval<uint64_t>> released_ids;
   };
   struct Grant {
@@ -108,7 +150,8 @@ class LockTable {
   using LockMap = std::map<BlockRange, BlockLock>;
 
   bool find_grant_after(const BlockRange& range, uint64_t grant_count) const;
-  void grant_lock(LockMap::value_type& entry, const LockHolder& holder, bool is_lock_owner);
+  void grant_lock(LockMap::value_type& entry, const QueueEntry& request, bool is_lock_owner);
+  static void complete_batch(BlockLock& lock, uint64_t first_value);
   // Grants the lock to the next in its queue, or erases it. Returns the following lock.
   LockMap::iterator release_lock(LockMap::iterator entry);
   template <typename Predicate>

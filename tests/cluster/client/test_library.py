@@ -10,6 +10,7 @@ from library_support import run_program, run_scenario
 
 SANITIZED_SCENARIOS = [
     "AcceptsStructuresOfLaterReleases",
+    "AdditionWrapsAndChangesOnlyItsCounter",
     "AdministersAndListsWithinItsPermissions",
     "BoundsPendingAttachCalls",
     "CallbacksMayUseEveryVolumeDuringClose",
@@ -26,10 +27,12 @@ SANITIZED_SCENARIOS = [
     "OneConditionalPreemptionSucceeds",
     "PassesMessagesToTheLogCallback",
     "RefusesBlockingCallInCallback",
+    "RejectsBadAdditions",
     "RejectsBadRequestsAndChangesNothing",
     "ReportsResizeAndFenceWithoutIo",
     "RunsInAnEpollLoop",
     "RunsInAnIoUringLoop",
+    "SubmittedAdditionsGetConsecutiveValues",
     "TransfersVectors",
 ]
 OTHER_SCENARIOS = [
@@ -84,5 +87,7 @@ def test_library_exports_only_its_c_functions_with_their_versions():
     output = subprocess.check_output(["nm", "--dynamic", "--defined-only", library_path], text=True)
     first_functions = list_declared_functions("tests/fixtures/1.0.0-include")
     expected = {f"{name}@@TWINBLOCK_1" for name in first_functions}
-    expected |= {f"{name}@@TWINBLOCK_2" for name in list_declared_functions("include") - first_functions}
+    second_functions = list_declared_functions("tests/fixtures/1.1.0-include")
+    expected |= {f"{name}@@TWINBLOCK_2" for name in second_functions - first_functions}
+    expected |= {f"{name}@@TWINBLOCK_3" for name in list_declared_functions("include") - second_functions}
     assert {line.split()[-1] for line in output.splitlines()} == expected

@@ -26,7 +26,7 @@ TEST_F(ClientTest, TimeoutNamesTheLockHolder) {
   }
 }
 
-// F2 is slower than a host with a timeout of 1 s, but faster than the default timeout.
+// The restart precedes the revocation of L9, so the new leader must end the lock.
 TEST_F(ClientTest, WriteBehindTheLockOfAStoppedNodeSucceedsAfterAManagerRestart) {
   Client& holder = attach(pb::ATTACHMENT_MODE_SHARED);
   Client& waiter = attach(pb::ATTACHMENT_MODE_SHARED);
@@ -36,7 +36,7 @@ TEST_F(ClientTest, WriteBehindTheLockOfAStoppedNodeSucceedsAfterAManagerRestart)
   simulation_.run_for(20ms);
   holder.process.pause();
   const PendingStatus& status = start_io(waiter.volume->write(0, sector));
-  simulation_.run_for(1500ms);
+  simulation_.run_for(900ms);
   ASSERT_FALSE(status.has_value());
   restart_manager();
   EXPECT_EQ(wait_for(status), ErrorCode::kOk);

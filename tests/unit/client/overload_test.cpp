@@ -178,6 +178,8 @@ TEST_P(OverloadTest, HandlesAFrozenLockHolderAndAKilledTarget) {
   const Duration start_time = simulation_.get_elapsed_time();
   EXPECT_EQ(write_bytes(light_loads_[0].client, kBlockSize, sector), ErrorCode::kOk);
   EXPECT_GT(simulation_.get_elapsed_time() - start_time, 100ms);
+  // L9 has revoked its lock, and F2 fences it for its silence.
+  simulation_.run_for(start_time + 10s - simulation_.get_elapsed_time());
   EXPECT_EQ(show_volume().volume().attachments_size(), light_loads_.size());
 
   get_replica_target(0).shard.reset();
