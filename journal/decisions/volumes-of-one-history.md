@@ -29,3 +29,6 @@ The manager now also tells a shard which of its volumes are unknown, and the sha
 ## Wrong guess
 
 The first version cleared a replica's entry whenever it was an active member. That holds only while the volume's state is in force on the shard.
+
+A review by another model found two gaps. A 1.1.0 destination would have skipped the retained segments, so they now need feature level 3. And
+their lost marks were not reported, so a replica with the versions under those marks could be deleted.

@@ -157,7 +157,15 @@ std::map<SegmentId, uint32_t> list_set_aside_segments(const ShardInventories& sh
   return block_counts;
 }
 
-Status check_retained_segment_count(int segment_count) {
+Status check_retained_segment_count(int segment_count, FeatureLevel feature_level) {
+  // A target of release 1.1.0 would not copy them, and its manager would drop the list.
+  if (segment_count > 0 && feature_level < FeatureLevel::kLevel3) {
+    return make_error(
+        ErrorCode::kBusy,
+        "a group would have to keep {} segments of the set-aside history, which needs feature level 3; "
+        "choose that history and complete the upgrade first, or take out its drives",
+        segment_count);
+  }
   // They must fit in the record of a replica.
   constexpr int kMaxSegmentCount = 256;
   if (segment_count <= kMaxSegmentCount) return {};

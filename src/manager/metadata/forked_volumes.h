@@ -52,6 +52,6 @@ class ForkedVolumes {
 bool has_unused_history(const pb::VolumeRecord& volume, const UnusedHistories& unused_histories);
 // Returns the block count of each segment that a volume has in a set-aside history.
 std::map<SegmentId, uint32_t> list_set_aside_segments(const ShardInventories& shards);
-Status check_retained_segment_count(int segment_count);
+Status check_retained_segment_count(int segment_count, FeatureLevel feature_level);
 
 }  // namespace twinblock::manager

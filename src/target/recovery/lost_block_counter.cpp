@@ -77,7 +77,8 @@ Task<> LostBlockCounter::count_segment(SegmentId segment, SegmentCount count) {
   counts_[segment] = std::move(count);
 }
 
-void LostBlockCounter::add_to_report(pb::DriveReport& report) const {
+void LostBlockCounter::add_to_report(pb::DriveReport& report,
+                                     const std::function<bool(const SegmentId&)>& is_retained) const {
   std::map<GroupId, pb::UnreadableBlocks> groups;
   std::set<std::pair<GroupId, VolumeId>> listed_volumes;
   for (const auto& [segment, count] : counts_) {
@@ -92,10 +93,11 @@ void LostBlockCounter::add_to_report(pb::DriveReport& report) const {
   for (const auto& [segment, change_count] : list_hints()) {
     const auto count = counts_.find(segment);
     const bool is_counted = count != counts_.end() && count->second.change_count.has_value();
-    if (is_counted && count->second.change_count == change_count) continue;
+    if (is_counted && count->second.change_count == change_count && !is_retained(segment)) continue;
     pb::UnreadableBlocks& blocks = groups[segment.group_id];
     blocks.set_group_id(to_integer(segment.group_id));
-    if (!is_counted && agent_.volumes.find_layout(segment.get_volume_id()) != nullptr)
+    if (is_retained(segment) ||
+        (!is_counted && agent_.volumes.find_layout(segment.get_volume_id()) != nullptr))
       blocks.set_has_uncounted_marks(true);
   }
   for (auto& [group_id, blocks] : groups) *report.add_lost_blocks() = std::move(blocks);

@@ -17,7 +17,8 @@ class LostBlockCounter {
   void update_counts();
   // Call when a copy may have added marks. The report has has_uncounted_marks until they are counted.
   void invalidate_counts(GroupId group_id);
-  void add_to_report(pb::DriveReport& report) const;
+  // M6. The marks of a segment that `is_retained` count as uncounted, so that their replica is kept.
+  void add_to_report(pb::DriveReport& report, const std::function<bool(const SegmentId&)>& is_retained) const;
 
  private:
   struct SegmentCount {
