@@ -5,6 +5,9 @@
 #include <atomic>
 #include <boost/container/small_vector.hpp>
 
+#include "base/simulation_hooks.h"
+#include "io/task_errors.h"
+#include "io/task_scope.h"
 #include "tools/history/sector_pattern.h"
 
 namespace twinblock::history {
@@ -27,6 +30,22 @@ void trace_operation(const Operation& operation) {
   if (!spdlog::should_log(spdlog::level::debug)) return;
   spdlog::debug("volume {} block {}: {}", operation.volume_id, operation.block_index,
                 format_operation(operation));
+}
+
+// A hole in the block status counts as a read of zeros. Both requests start at once, to share one timeout.
+Task<Status> read_sparsely(Environment& environment, Attachment& attachment, uint64_t offset_bytes,
+                           Buffer& data) {
+  Status read_status;
+  TaskScope tasks(environment);
+  tasks.spawn(store_first_error(attachment.read(offset_bytes, data), read_status));
+  const Result<BlockStatus> status = co_await attachment.get_block_status({offset_bytes, data.size()});
+  if (status.is_ok() && !status->data_ranges.empty()) {
+    co_await tasks.wait_for_all();
+    co_return read_status;
+  }
+  tasks.cancel_all();
+  std::ranges::fill(data, std::byte{0});
+  co_return status.get_status();
 }
 
 // The operations of one request. Cancelling the request counts as its failure.
@@ -104,6 +123,8 @@ Task<Status> RecordedAttachment::submit_request(const Operation& request, Sector
   if (request.kind == OperationKind::kRead) {
     data.resize(range.sector_count * kSectorSize);
     std::ranges::fill(data, std::byte{0xa5});  // A sector that the read omits must not look valid.
+    if (sparse_read_environment_ != nullptr && should_inject_fault("recorder_sparse_read"))
+      co_return co_await read_sparsely(*sparse_read_environment_, *attachment_, offset_bytes, data);
     co_return co_await attachment_->read(offset_bytes, data);
   }
   if (request.kind == OperationKind::kDiscard) {

@@ -54,6 +54,8 @@ class RecordedAttachment {
   // For a compare-and-write, `value` is the expected content; for a read it receives that of the first block.
   Task<Status> execute_request(OperationKind kind, SectorRange range, BlockValue* value = nullptr);
   Task<Status> detach();
+  // In the simulator, some reads then check the block status.
+  void enable_sparse_reads(Environment& environment) { sparse_read_environment_ = &environment; }
 
  private:
   uint64_t get_volume_id() const { return attachment_->get_volume_state().volume().volume_id(); }
@@ -63,6 +65,7 @@ class RecordedAttachment {
 
   std::unique_ptr<Attachment> attachment_;
   Recording& recording_;
+  Environment* sparse_read_environment_ = nullptr;
   bool is_fenced_status_final_ =
       false;  // C4 holds for an attachment of a ClientNode, not behind a front end.
 };

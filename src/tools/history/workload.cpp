@@ -98,6 +98,7 @@ Task<> run_queue_slot(RecordedAttachment& attachment, const WorkloadOptions& opt
 }  // namespace
 
 Task<> run_workload(RecordedAttachment& attachment, const WorkloadOptions& options, StopSignal& stop) {
+  attachment.enable_sparse_reads(stop.get_environment());
   TaskScope slots(stop.get_environment());
   for (uint32_t index = 0; index < options.queue_depth; ++index)
     slots.spawn(run_queue_slot(attachment, options, stop));
