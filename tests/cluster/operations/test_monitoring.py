@@ -109,6 +109,7 @@ def test_every_operation_matches_the_openapi_document(cluster):
     call_operation("post", "/v1/targets/{name}/remove", "target-2", {}, expected_status=409)
     call_operation("post", "/v1/rebalance", body={})
     assert call_operation("get", "/v1/credential-use") == {}
+    assert call_operation("post", "/v1/check-drive-content") == {}
     call_operation("post", "/v1/revocations", body={"certificate_serial": 2**62 + 1})
     call_operation("post", "/v1/delete-unknown-volumes", body={"volume_ids": [1]}, expected_status=404)
     call_operation("post", "/v1/recover-metadata", body={})
