@@ -145,6 +145,33 @@ typedef struct twinblock_statistics {
 TWINBLOCK_API twinblock_status twinblock_get_statistics(twinblock_node* node,
                                                         twinblock_statistics* statistics);
 
+typedef struct twinblock_slow_request {
+  size_t struct_size;
+  const char* volume_name;
+  const char* operation; /* "read" or "write" */
+  uint64_t offset_bytes;
+  uint64_t size_bytes;
+  uint64_t age_ms;
+  uint64_t latency_us; /* The sum of the next five, which monitoring.md explains. */
+  uint64_t throttle_us;
+  uint64_t network_us;
+  uint64_t queue_us;
+  uint64_t store_us;
+  uint64_t other_us;
+  const char* target_name; /* Of the replica for which it waited longest. These three may be empty. */
+  const char* drive_uuid;
+  const char* message;
+} twinblock_slow_request;
+
+/* Runs on the calling thread. `request` and its strings are valid during the call. */
+typedef void (*twinblock_slow_request_visitor)(const twinblock_slow_request* request, void* user_data);
+
+/* Visits up to 32 requests of the node that took at least 1 ms in the last five minutes, the slowest first. A
+ * blocking function, although it sends no message. API level 3. */
+TWINBLOCK_API twinblock_status twinblock_list_slow_requests(twinblock_node* node,
+                                                            twinblock_slow_request_visitor visitor,
+                                                            void* user_data);
+
 /* ---- Volumes */
 
 typedef struct twinblock_volume twinblock_volume;

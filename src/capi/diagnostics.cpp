@@ -38,6 +38,11 @@ Task<Status> collect_statistics(twinblock_node& node, twinblock_statistics& stat
   co_return Status();
 }
 
+Task<Status> collect_slow_requests(twinblock_node& node, std::vector<pb::SlowRequest>& requests) {
+  requests = node.loop->get_node().list_slow_requests();
+  co_return Status();
+}
+
 }  // namespace
 }  // namespace twinblock
 
@@ -66,5 +71,32 @@ twinblock_status twinblock_get_statistics(twinblock_node* node, twinblock_statis
   Status status = check_sized_struct(statistics, "statistics");
   if (status.is_ok()) status = node->loop->run_blocking([&] { return collect_statistics(*node, result); });
   if (status.is_ok()) store_sized_struct(result, statistics);
+  return report_status(status);
+}
+
+twinblock_status twinblock_list_slow_requests(twinblock_node* node, twinblock_slow_request_visitor visitor,
+                                              void* user_data) {
+  if (node == nullptr) return report_null_argument("node");
+  if (visitor == nullptr) return report_null_argument("visitor");
+  std::vector<pb::SlowRequest> requests;
+  const Status status = node->loop->run_blocking([&] { return collect_slow_requests(*node, requests); });
+  for (const pb::SlowRequest& request : requests) {
+    const twinblock_slow_request entry{.struct_size = sizeof(twinblock_slow_request),
+                                       .volume_name = request.volume().c_str(),
+                                       .operation = request.operation().c_str(),
+                                       .offset_bytes = request.offset_bytes(),
+                                       .size_bytes = request.size_bytes(),
+                                       .age_ms = request.age_ms(),
+                                       .latency_us = request.latency_us(),
+                                       .throttle_us = request.throttle_us(),
+                                       .network_us = request.network_us(),
+                                       .queue_us = request.queue_us(),
+                                       .store_us = request.store_us(),
+                                       .other_us = request.other_us(),
+                                       .target_name = request.target().c_str(),
+                                       .drive_uuid = request.drive_uuid().c_str(),
+                                       .message = request.message().c_str()};
+    visitor(&entry, user_data);
+  }
   return report_status(status);
 }

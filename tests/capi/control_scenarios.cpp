@@ -110,6 +110,32 @@ TEST(Library, ReportsResizeAndFenceWithoutIo) {
                                   Pair(TWINBLOCK_EVENT_FENCED, 2 * kVolumeSize)));
 }
 
+TEST(Library, ListsARequestThatItsProgramPollsLate) {
+  Node node({.node_name = "node-1", .threading = TWINBLOCK_THREADING_CALLER});
+  Volume volume(node, "data");
+  Bytes data(kBlock);
+  const twinblock_request request{
+      .operation = TWINBLOCK_OPERATION_WRITE,
+      .offset_bytes = kBlock,
+      .size_bytes = kBlock,
+      .data = data.data(),
+      .callback = [](twinblock_status status, void* /*user_data*/) { EXPECT_EQ(status, TWINBLOCK_OK); }};
+  ASSERT_EQ(twinblock_submit(volume.get_handle(), &request), TWINBLOCK_OK);
+  std::this_thread::sleep_for(std::chrono::milliseconds(5));
+  ASSERT_EQ(node.poll(60'000'000), 1);
+  std::vector<std::string> descriptions;
+  const twinblock_slow_request_visitor describe_request = [](const twinblock_slow_request* entry,
+                                                             void* list) {
+    EXPECT_GE(entry->latency_us, 5000);
+    EXPECT_EQ(entry->offset_bytes, kBlock);
+    static_cast<decltype(descriptions)*>(list)->push_back(std::string(entry->volume_name) + " " +
+                                                          entry->operation + " " + entry->target_name);
+  };
+  ASSERT_EQ(twinblock_list_slow_requests(node.get_handle(), describe_request, &descriptions), TWINBLOCK_OK);
+  EXPECT_THAT(descriptions, ElementsAre(testing::StartsWith("data write target-")));
+  EXPECT_EQ(twinblock_list_slow_requests(node.get_handle(), nullptr, nullptr), TWINBLOCK_INVALID_ARGUMENT);
+}
+
 TEST(Library, FenceEventMayDetachTheVolume) {
   std::promise<twinblock_status> detach_status;
   twinblock_attach_request request = make_attach_request();

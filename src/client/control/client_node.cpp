@@ -68,6 +68,10 @@ class Node final : public ClientNode, private NodeServices, private ManagerConne
   PauseClock& get_clock() override { return clock_; }
   GroupDirectory& get_groups() override { return groups_; }
   const TimePoint& get_busy_time() const override { return connections_.get_busy_time(); }
+  std::vector<pb::SlowRequest> list_slow_requests() const override {
+    return slow_requests_.list_requests(environment_.get_time());
+  }
+  SlowRequestRecorder& get_slow_request_recorder() override { return slow_requests_; }
   IoMetrics& get_io_metrics(bool is_write) override { return is_write ? write_metrics_ : read_metrics_; }
   Task<Result<pb::ControlMessage>> call_manager(pb::ControlMessage request, Duration timeout) override;
   Task<Status> detach(AttachmentId attachment_id, VolumeId volume_id, Duration timeout) override;
@@ -102,6 +106,7 @@ class Node final : public ClientNode, private NodeServices, private ManagerConne
   std::map<AttachmentId, VolumeAttachment*> attachments_;
   IntrusiveList<DeltaLog> delta_logs_;
   std::vector<std::string> reported_targets_;
+  SlowRequestRecorder slow_requests_;
   TimePoint next_report_time_;
   TimePoint load_report_time_ = environment_.get_time();
   SlowReplicaReporter slow_replicas_;
@@ -275,6 +280,7 @@ void Node::fill_report(pb::PeerReport& report) {
   const TimePoint now = environment_.get_time();
   const Duration interval = now - std::exchange(load_report_time_, now);
   if (!report.volume_loads().empty()) report.set_interval_ms(interval / 1ms);
+  slow_requests_.add_to_report(now, report);
 }
 
 void Node::apply_delta(const pb::TopologyDelta& delta) {

@@ -58,6 +58,7 @@ class ClientNode {
   virtual Task<Result<pb::AdminReply>> call_admin(pb::AdminRequest request, Duration timeout) = 0;
   virtual const IoMetrics& get_read_metrics() const = 0;
   virtual const IoMetrics& get_write_metrics() const = 0;
+  virtual std::vector<pb::SlowRequest> list_slow_requests() const = 0;
   virtual ClientStatistics get_statistics() const = 0;
   virtual void collect_metrics(MetricsSink& sink) const = 0;
 };

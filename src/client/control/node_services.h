@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/io/io_metrics.h"
+#include "client/io/slow_request_recorder.h"
 #include "client/mirror/mirror_group.h"
 #include "protocol/control.pb.h"
 
@@ -16,6 +17,7 @@ class NodeServices {
   virtual PauseClock& get_clock() = 0;
   virtual GroupDirectory& get_groups() = 0;
   virtual IoMetrics& get_io_metrics(bool is_write) = 0;
+  virtual SlowRequestRecorder& get_slow_request_recorder() = 0;
   // See ConnectionPool::get_busy_time().
   virtual const TimePoint& get_busy_time() const = 0;
   virtual Task<Result<pb::ControlMessage>> call_manager(pb::ControlMessage request, Duration timeout) = 0;

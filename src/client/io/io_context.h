@@ -1,10 +1,12 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 
 #include "base/ids.h"
 #include "base/status.h"
 #include "client/control/pause_clock.h"
+#include "client/io/replica_wait.h"
 #include "client/io/write_options.h"
 #include "protocol/write_access.h"
 
@@ -46,6 +48,7 @@ class IoContext {
   // C4: whether any of its data may be on the way to a target.
   bool has_sent_write() const { return has_sent_write_; }
   void record_sent_write() const { has_sent_write_ = true; }
+  std::optional<ReplicaWait>& get_longest_wait() const { return longest_wait_; }
   const WriteOptions& get_write_options() const { return write_options_; }
   void set_write_options(const WriteOptions& options) { write_options_ = options; }
 
@@ -69,6 +72,7 @@ class IoContext {
   uint32_t access_generation_;
   uint8_t request_flags_;
   mutable bool has_sent_write_ = false;
+  mutable std::optional<ReplicaWait> longest_wait_;
 };
 
 }  // namespace twinblock

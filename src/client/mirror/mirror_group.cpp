@@ -19,6 +19,7 @@ void MirrorGroup::update(const pb::GroupRecord& record) {
   const auto previous_replicas = std::exchange(replicas_, {});
   membership_ = {.epoch = epoch};
   next_poll_time_ = {};
+  drive_uuids_.clear();
   for (int index = 0; index < record.replicas_size(); ++index) {
     const pb::Replica& replica = record.replicas(index);
     TargetConnection& connection = connections_.get_connection(replica.target_name(), replica.address());
@@ -27,6 +28,7 @@ void MirrorGroup::update(const pb::GroupRecord& record) {
                          .history = {.drive_hash = std::hash<std::string>()(replica.drive_uuid()),
                                      .incarnation = replica.incarnation(),
                                      .join_epoch = Epoch{replica.join_epoch()}}});
+    drive_uuids_.push_back(replica.drive_uuid());
     membership_.all |= to_mask(index);
     if (is_in_sync(replica)) {
       membership_.in_sync |= to_mask(index);

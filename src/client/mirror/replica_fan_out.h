@@ -86,7 +86,9 @@ class ReplicaFanOut final : private Runnable, private MirrorGroup::Observer {
   void handle_rejection(ReplicaCall& call, const DataReply& reply);
   void adopt_newer_record(const DataReply& reply);
   static std::optional<LagKind> get_lag_kind(const ReplicaCall& call);
-  void measure_reply(const ReplicaCall& call);
+  void measure_reply(const ReplicaCall& call, TimePoint now);
+  // Keeps the wait if it is the longest of the IO. `reply` is null if the replica has not answered.
+  void record_wait(int replica_index, const ReplyHeader* reply, Duration duration);
   void record_read(int replica_index, TimePoint now);
   void record_lag(const ReplicaCall& call, TimePoint now);
   void poll_epoch(TimePoint now);
@@ -117,6 +119,7 @@ class ReplicaFanOut final : private Runnable, private MirrorGroup::Observer {
   // Unset once a request has been sent later than the others, which makes their latencies incomparable.
   std::optional<TimePoint> send_time_;
   std::optional<TimePoint> first_reply_time_;
+  TimePoint round_start_time_;  // When the fan-out last had no pending call.
   TimePoint resend_time_ = kNoDeadline;
 
   TimePoint poll_time_;

@@ -198,6 +198,13 @@ constexpr Command kCommands[] = {
      .execute = [](Call call) -> ReplyTask {
        co_return call.leader.status.get_inventory().list_busiest(call.request.list_busiest());
      }},
+    {.command = Request::kListSlowRequests,
+     .access = Access::kQuery,
+     .deduplication = Deduplication::kNone,
+     .check = require_verification,
+     .execute = [](Call call) -> ReplyTask {
+       co_return call.leader.status.get_inventory().list_slow_requests(call.request.list_slow_requests());
+     }},
     {.command = Request::kShowVolume,
      .access = Access::kQuery,
      .deduplication = Deduplication::kNone,

@@ -3,7 +3,9 @@
 #include <cstring>
 #include <locale>
 #include <numeric>
+
 #include <span>
+#include "base/quoted_text.h"
 
 #include "manager/status/damage_status.h"
 #include "manager/status/status_service.h"
@@ -12,6 +14,7 @@ namespace twinblock::manager {
 namespace {
 
 constexpr size_t kDefaultTopRowCount = 20;
+constexpr size_t kMaxSlowRequestCount = 1000;
 
 std::wstring decode_to_upper_case(const std::string& text) {
   static const std::locale kLocale("C.UTF-8");
@@ -185,6 +188,38 @@ Result<pb::AdminReply> Inventory::list_busiest(const pb::TopQuery& query) const 
                             get_sort_key);
   pb::AdminReply reply;
   for (const size_t index : std::span(ranking).first(row_count)) *reply.add_rows() = rows[index];
+  return reply;
+}
+
+Result<pb::AdminReply> Inventory::list_slow_requests(const pb::SlowRequestQuery& query) const {
+  if (!query.volume().empty() && !state_.volumes_by_name.contains(query.volume()))
+    return make_error(ErrorCode::kNotFound, "volume {} does not exist", quote_text(query.volume()));
+  if (query.limit() > kMaxSlowRequestCount)
+    return make_error(ErrorCode::kInvalidArgument, "limit={} exceeds {}", query.limit(),
+                      kMaxSlowRequestCount);
+  struct Row {
+    const pb::SlowRequest* request;
+    const std::string* node_name;
+    Duration age;
+  };
+  std::vector<Row> rows;
+  for (const auto& entry : loads_.get_slow_requests()) {
+    entry.second.visit_requests(state_.get_time(), [&](const pb::SlowRequest& request, Duration age) {
+      if (query.volume().empty() || request.volume() == query.volume())
+        rows.push_back({&request, &entry.first, age});
+    });
+  }
+  const size_t row_count = std::min(query.limit() == 0 ? kDefaultTopRowCount : query.limit(), rows.size());
+  std::ranges::partial_sort(rows, rows.begin() + static_cast<ptrdiff_t>(row_count), std::greater(),
+                            [](const Row& row) { return row.request->latency_us(); });
+  pb::AdminReply reply;
+  for (const Row& row : std::span(rows).first(row_count)) {
+    pb::SlowRequest& request = *reply.add_slow_requests() = *row.request;
+    request.set_node(*row.node_name);
+    request.set_age_ms(row.age / 1ms);
+    const auto drive = state_.drives.find(request.drive_uuid());
+    request.set_drive_path(drive == state_.drives.end() ? "" : drive->second.stored->path());
+  }
   return reply;
 }
 

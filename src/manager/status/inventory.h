@@ -16,6 +16,7 @@ class Inventory {
                               const std::vector<const Volume*>& candidates) const;
   pb::AdminReply list_nodes(const pb::NodeQuery& query) const;
   Result<pb::AdminReply> list_busiest(const pb::TopQuery& query) const;
+  Result<pb::AdminReply> list_slow_requests(const pb::SlowRequestQuery& query) const;
 
  private:
   std::optional<pb::Load> find_volume_load(const Volume& volume) const;

@@ -8,6 +8,7 @@ namespace {
 
 constexpr size_t kReportCount = 5;
 constexpr Duration kReportLifetime = 3s;
+constexpr size_t kMaxSlowRequestBytes = 512;
 
 uint64_t round_rate(double rate) { return static_cast<uint64_t>(std::round(std::min(rate, 1e15))); }
 
@@ -59,6 +60,7 @@ pb::Load LoadSum::get_load() const {
 void LoadTable::record_report(SessionId id, const pb::PeerReport& report) {
   if (const auto node = state_.nodes.find(id); node != state_.nodes.end()) {
     if (!report.volume_loads().empty() || sessions_.contains(id)) record_loads(node->second, report);
+    record_slow_requests(node->second, report);
   } else if (const auto shard = state_.shards.find(id); shard != state_.shards.end()) {
     for (const pb::VolumeUsage& usage : report.volume_usages()) record_usage(shard->second, usage);
   }
@@ -87,6 +89,16 @@ void LoadTable::record_loads(const Node& node, const pb::PeerReport& report) {
   if (is_idle) sessions_.erase(node.id);
 }
 
+void LoadTable::record_slow_requests(const Node& node, const pb::PeerReport& report) {
+  if (std::cmp_greater(report.slow_requests_size(), kMaxReportedSlowRequestCount)) return;
+  for (const pb::SlowRequest& request : report.slow_requests()) {
+    if (request.ByteSizeLong() > kMaxSlowRequestBytes || request.age_ms() > SlowRequestLog::kLifetime / 1ms)
+      continue;
+    slow_requests_[node.name].add_request(request,
+                                          state_.get_time() - static_cast<int64_t>(request.age_ms()) * 1ms);
+  }
+}
+
 void LoadTable::record_usage(const Shard& shard, const pb::VolumeUsage& usage) {
   const auto entry = state_.groups.find(GroupId{usage.group_id()});
   if (entry == state_.groups.end() || usage.volume_ids_size() != usage.used_bytes_size()) return;
@@ -102,6 +114,8 @@ void LoadTable::record_usage(const Shard& shard, const pb::VolumeUsage& usage) {
 }
 
 void LoadTable::remove_expired_entries() {
+  std::erase_if(slow_requests_,
+                [&](const auto& entry) { return !entry.second.has_requests(state_.get_time()); });
   std::erase_if(sessions_, [&](const auto& entry) {
     return !state_.nodes.contains(entry.first) ||
            state_.get_time() - entry.second.reports.back().time > kReportLifetime;

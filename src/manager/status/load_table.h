@@ -6,6 +6,7 @@
 
 #include "manager/state/cluster_state.h"
 #include "protocol/latency_buckets.h"
+#include "protocol/slow_request_log.h"
 
 namespace twinblock::manager {
 
@@ -39,6 +40,8 @@ class LoadTable {
   pb::Load get_cluster_load() const;
   std::map<std::string, pb::Load> get_node_loads() const;
   std::optional<pb::Load> find_volume_load(const Volume& volume) const;
+  // By node name.
+  const std::map<std::string, SlowRequestLog>& get_slow_requests() const { return slow_requests_; }
   // Of one copy.
   uint64_t get_used_bytes(const Volume& volume) const;
 
@@ -54,10 +57,12 @@ class LoadTable {
   };
 
   void record_loads(const Node& node, const pb::PeerReport& report);
+  void record_slow_requests(const Node& node, const pb::PeerReport& report);
   void record_usage(const Shard& shard, const pb::VolumeUsage& usage);
 
   const ClusterState& state_;
   std::map<SessionId, SessionLoad> sessions_;
+  std::map<std::string, SlowRequestLog> slow_requests_;
   boost::unordered_flat_map<GroupId, boost::container::flat_map<VolumeId, uint64_t>> used_bytes_;
 };
 

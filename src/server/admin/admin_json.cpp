@@ -114,6 +114,7 @@ Json convert_reply_to_json(const pb::AdminRequest& request, const pb::AdminReply
   if (request.has_list_volumes()) return convert_list("volumes", request.list_volumes().limit() != 0);
   if (request.has_list_nodes()) return convert_list("nodes", request.list_nodes().limit() != 0);
   if (request.has_list_busiest()) return convert_list("rows", false);
+  if (request.has_list_slow_requests()) return convert_list("slow_requests", false);
   Json result = reply.has_volume() ? convert_volume_to_json(reply) : Json::object();
   if (request.has_salvage_volume()) {
     Json fields = convert_to_json(reply);

@@ -43,6 +43,7 @@ class SchemaBuilder {
     schemas_["NodeSummaries"] =
         make_object({{"nodes", reply["nodes"]}, {"total_count", reply["total_count"]}});
     schemas_["Top"] = make_object({{"rows", reply["rows"]}});
+    schemas_["SlowRequests"] = make_object({{"slow_requests", reply["slow_requests"]}});
     schemas_["Message"] = make_object({{"message", reply["message"]}});
     schemas_["Error"] = make_object({{"error", reply["message"]}, {"message", reply["message"]}});
     schemas_.erase("VolumeRecord");

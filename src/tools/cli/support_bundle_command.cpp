@@ -92,6 +92,7 @@ class SupportBundle {
     add_query("volumes.json").mutable_list_volumes();
     add_query("nodes.json").mutable_list_nodes();
     add_query("target-load.json").mutable_list_busiest()->set_by("target");
+    add_query("slow-requests.json").mutable_list_slow_requests()->set_limit(1000);
     for (const auto& [name, request] : queries) {
       const Result<pb::AdminReply> reply = session.send_request(request, kQueryTimeout);
       if (!reply.is_ok()) return add_file(name, reply.get_status());

@@ -20,6 +20,7 @@ SANITIZED_SCENARIOS = [
     "ExitsFromACallback",
     "ExitsWithOpenNodes",
     "FenceEventMayDetachTheVolume",
+    "ListsARequestThatItsProgramPollsLate",
     "ForkedChildCannotUseInheritedNode",
     "ForkedChildOpensItsOwnNode",
     "MatchesReference",

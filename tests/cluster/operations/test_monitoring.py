@@ -93,6 +93,7 @@ def test_every_operation_matches_the_openapi_document(cluster):
     )
     assert call_operation("get", "/v1/nodes") == cluster.run_json("node", "list")
     assert call_operation("get", "/v1/top") == cluster.run_json("top", once=True)
+    assert call_operation("get", "/v1/slow-requests").keys() == {"slow_requests"}
     assert call_operation("get", "/v1/volumes") == cluster.run_json("volume", "list")
     call_operation("post", "/v1/volumes/{name}/salvage", "data", {})
     call_operation("delete", "/v1/volumes/{name}", "data", expected_status=409)

@@ -155,6 +155,7 @@ const VIEWS = new Map([
   ["volumes", { sectionId: "list", loadView: loadList }],
   ["nodes", { sectionId: "list", loadView: loadList }],
   ["volume", { sectionId: "volume", loadView: loadVolume }],
+  ["slow-requests", { sectionId: "slow-requests", loadView: loadSlowRequests }],
 ]);
 
 function parseLocation() {

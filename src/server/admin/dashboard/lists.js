@@ -30,6 +30,27 @@ const NODE_COLUMNS = [
   { title: "Attachments", className: "number", getCell: (node) => formatCount(node.attachment_count) },
   ...LOAD_COLUMNS,
 ];
+const SLOW_REQUEST_COLUMNS = [
+  { title: "Volume", getCell: (request) => createVolumeLink(request.volume) },
+  { title: "Node", className: "optional", getCell: (request) => createNodeLink(request.node) },
+  { title: "Request", className: "optional", getCell: (request) => `${request.operation} ${formatSize(request.size_bytes)}` },
+  { title: "Age", className: "number", getCell: (request) => formatDuration(Math.round(request.age_ms / 1000)) },
+  { title: "Total", className: "number", getCell: (request) => formatLatency(request.latency_us) },
+  ...["Throttle", "Network", "Queue", "Store", "Other"].map((title) => ({
+    title,
+    className: "number optional",
+    getCell: (request) => formatLatency(request[`${title.toLowerCase()}_us`]),
+  })),
+  { title: "Target", getCell: (request) => request.target && createTargetLink(request.target) },
+  { title: "Drive", className: "optional", getCell: (request) => request.drive_path },
+  { title: "Message", className: "optional", getCell: (request) => request.message },
+];
+
+function renderTable(sectionId, columns, entries) {
+  const createRow = (tag, getContent) => createElement("tr", "", ...columns.map((column) => createElement(tag, column.className ?? "", getContent(column))));
+  updateChildren(getElement(`${sectionId}-head`), [createRow("th", (column) => column.title)]);
+  updateChildren(getElement(`${sectionId}-rows`), entries.map((entry) => createRow("td", (column) => column.getCell(entry))));
+}
 
 function createNodeLinks({ name, nodes }) {
   const links = nodes.slice(0, MAX_NODE_LINK_COUNT).map(createNodeLink);
@@ -63,14 +84,16 @@ async function loadList(view, parameters) {
   // The list has shrunk to end before this page.
   const lastPageOffset = Math.max(Math.ceil(reply.total_count / PAGE_SIZE) - 1, 0) * PAGE_SIZE;
   if (reply[view].length === 0 && Number(parameters.offset) > lastPageOffset) return loadList(view, { ...parameters, offset: lastPageOffset });
-  const columns = view === "nodes" ? NODE_COLUMNS : VOLUME_COLUMNS;
-  const createRow = (tag, getContent) => createElement("tr", "", ...columns.map((column) => createElement(tag, column.className ?? "", getContent(column))));
   return () => {
     setText("list-title", describeList(view, parameters));
-    updateChildren(getElement("list-head"), [createRow("th", (column) => column.title)]);
-    updateChildren(getElement("list-rows"), reply[view].map((entry) => createRow("td", (column) => column.getCell(entry))));
+    renderTable("list", view === "nodes" ? NODE_COLUMNS : VOLUME_COLUMNS, reply[view]);
     renderPageLinks(view, parameters, reply[view].length, reply.total_count);
   };
+}
+
+async function loadSlowRequests(view, parameters) {
+  const reply = await fetchJson(view, { ...parameters, limit: PAGE_SIZE });
+  return () => renderTable(view, SLOW_REQUEST_COLUMNS, reply.slow_requests);
 }
 
 async function loadVolume(_view, { name }) {

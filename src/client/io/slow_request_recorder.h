@@ -1,0 +1,35 @@
+#pragma once
+
+#include <optional>
+
+#include "base/status.h"
+#include "client/io/replica_wait.h"
+#include "protocol/peer_report.pb.h"
+#include "protocol/slow_request_log.h"
+
+namespace twinblock {
+
+struct CompletedRequest {
+  const std::string& volume_name;
+  bool is_write = false;
+  uint64_t offset_bytes = 0;
+  uint64_t size_bytes = 0;
+  Duration latency{};
+  Duration throttle_time{};
+  const std::optional<ReplicaWait>& longest_wait;
+  const Status& status;
+};
+
+// Keeps the slowest requests of a node, for its application and for the leader.
+class SlowRequestRecorder {
+ public:
+  void record_request(const CompletedRequest& request, TimePoint now);
+  std::vector<pb::SlowRequest> list_requests(TimePoint now) const { return recent_.list_requests(now); }
+  void add_to_report(TimePoint now, pb::PeerReport& report);
+
+ private:
+  SlowRequestLog recent_;
+  SlowRequestLog unreported_{kMaxReportedSlowRequestCount};
+};
+
+}  // namespace twinblock
