@@ -150,11 +150,30 @@ class ResentCommands final : public Extension {
       context_.report_violation("command", fmt::format("a resent update of {} undid a later one", name));
   }
 
+  // Gives `name` to a volume that was created under another, by a rename or an undelete.
+  std::optional<pb::VolumeRecord> rename_new_volume(const std::string& name) {
+    pb::RenameVolume rename;
+    rename.set_name(add_volume_name());
+    rename.set_new_name(name);
+    if (!run_command(make_creation(rename.name()))) return std::nullopt;
+    pb::AdminRequest request;
+    if (draw_boolean(context_.random)) {
+      *request.mutable_rename_volume() = rename;
+    } else {
+      request.mutable_retain_volume()->set_name(rename.name());
+      request.mutable_retain_volume()->set_retention_seconds(2);
+      run_command(request);
+      simulation_.run_for(draw_duration(context_.random, 100ms, 4s));
+      *request.mutable_undelete_volume() = rename;
+    }
+    return run_command(request);
+  }
+
   void resend_to_reused_name(const std::string& name) {
     std::optional<pb::VolumeRecord> successor;
     const auto reuse_name = [&] {
       run_command(make_deletion(name));
-      successor = run_command(make_creation(name));
+      successor = draw_boolean(context_.random) ? run_command(make_creation(name)) : rename_new_volume(name);
       return successor.has_value();
     };
     const pb::AdminRequest request =

@@ -236,6 +236,26 @@ constexpr Command kCommands[] = {
        co_return call.leader.volumes.delete_volume(call.request.delete_volume(), *call.execution);
      },
      .finish = wait_for_stored_deletion},
+    {.command = Request::kRenameVolume,
+     .check = require_majority,
+     .prepare =
+         [](Call call) { return wait_for_attachment_evidence(call, call.request.rename_volume().name()); },
+     .execute = [](Call call) { return call.leader.volumes.rename_volume(call.request.rename_volume()); }},
+    {.command = Request::kRetainVolume,
+     .check = require_majority,
+     .prepare =
+         [](Call call) { return wait_for_attachment_evidence(call, call.request.retain_volume().name()); },
+     .execute = [](Call call) { return call.leader.volumes.retain_volume(call.request.retain_volume()); }},
+    {.command = Request::kUndeleteVolume,
+     .check = require_majority,
+     .execute =
+         [](Call call) { return call.leader.volumes.undelete_volume(call.request.undelete_volume()); }},
+    {.command = Request::kPurgeVolume,
+     .check = require_majority,
+     .execute = [](Call call) -> ReplyTask {
+       co_return call.leader.volumes.purge_volume(call.request.purge_volume());
+     },
+     .finish = wait_for_stored_deletion},
     {.command = Request::kDeleteUnknownVolumes,
      .deduplication = Deduplication::kResumable,
      .check = require_majority,

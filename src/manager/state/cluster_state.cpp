@@ -236,11 +236,25 @@ Volume& ClusterState::add_volume(pb::StoredVolume stored) {
   volume->stored.record_ = std::move(stored);
   edit_volume(*volume);
   volumes[volume->get_id()] = volume;
-  volumes_by_name[volume->get_name()] = volume.get();
+  (volume->is_retained() ? retained_volumes : volumes_by_name)[volume->get_name()] = volume.get();
+  volume->retention_update_time = get_time();
   link_groups(*volume);
   for (const pb::AttachmentRecord& record : volume->get_state().attachments())
     index_attachment(*volume, record);
   return *volume;
+}
+
+void ClusterState::set_volume_name(Volume& volume, const std::string& name, uint32_t retention_seconds) {
+  (volume.is_retained() ? retained_volumes : volumes_by_name).erase(volume.get_name());
+  pb::StoredVolume& stored = edit_volume(volume);
+  stored.mutable_state()->mutable_volume()->set_name(name);
+  stored.mutable_state()->mutable_volume()->set_retention_seconds(retention_seconds);
+  stored.clear_elapsed_retention_seconds();
+  volume.retention_update_time = get_time();
+  const bool is_unique =
+      (volume.is_retained() ? retained_volumes : volumes_by_name).emplace(name, &volume).second;
+  TWINBLOCK_CHECK(is_unique);
+  publish_volume(volume);
 }
 
 void ClusterState::link_groups(Volume& volume) {
@@ -271,6 +285,7 @@ void ClusterState::remove_volume(Volume& volume) {
   }
   edit_volume(volume);
   if (volume.stored_base.has_patch) changes_.erased_volume_patches.insert(volume.get_id());
+  retained_volumes.erase(volume.get_name());
   volume.is_deleted = true;
   volume.changes.notify_all();
   volumes_by_name.erase(volume.get_name());

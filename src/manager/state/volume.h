@@ -53,6 +53,7 @@ struct Volume : std::enable_shared_from_this<Volume> {
   std::vector<Group*> groups;
   std::vector<Attachment*> attachments;  // Parallel to stored.state.attachments.
   bool is_deleted = false;
+  TimePoint retention_update_time;  // Up to which stored.elapsed_retention_seconds counts.
 
   boost::container::flat_map<SessionId, ShardVersions> shard_versions;
   std::string encoded_state;
@@ -79,6 +80,12 @@ struct Volume : std::enable_shared_from_this<Volume> {
   const std::string& get_name() const { return get_record().name(); }
   VolumeId get_id() const { return VolumeId{get_record().volume_id()}; }
   uint64_t get_version() const { return stored->state().state_version(); }
+  // It is deleted for users, but keeps its data and can be undeleted.
+  bool is_retained() const { return get_record().retention_seconds() != 0; }
+  Duration get_remaining_retention(TimePoint now) const {
+    const Duration elapsed_time = stored->elapsed_retention_seconds() * 1s + (now - retention_update_time);
+    return std::max<Duration>(get_record().retention_seconds() * 1s - elapsed_time, 0s);
+  }
   bool has_limits() const {
     return get_record().iops_limit() != 0 || get_record().bytes_per_second_limit() != 0;
   }

@@ -9,6 +9,7 @@
 
 #include "manager/status/damage_status.h"
 #include "manager/status/status_service.h"
+#include "protocol/retention.h"
 
 namespace twinblock::manager {
 namespace {
@@ -45,7 +46,8 @@ bool has_replica_on(const Volume& volume, const std::string& target_name) {
 bool matches_query(const Volume& volume, const pb::VolumeQuery& query) {
   const auto& labels = volume.get_record().labels();
   const auto matches_search = [&](const std::string& text) { return contains_text(text, query.search()); };
-  return (matches_search(volume.get_name()) || std::ranges::any_of(labels, matches_search)) &&
+  return volume.is_retained() == query.deleted() &&
+         (matches_search(volume.get_name()) || std::ranges::any_of(labels, matches_search)) &&
          (query.node().empty() || std::ranges::count(volume.get_state().attachments(), query.node(),
                                                      &pb::AttachmentRecord::node_name) > 0) &&
          (query.target().empty() || has_replica_on(volume, query.target())) &&
@@ -77,6 +79,10 @@ pb::VolumeSummary Inventory::summarize_volume(const Volume& volume) const {
   const pb::VolumeRecord& record = volume.get_record();
   pb::VolumeSummary summary;
   summary.set_name(record.name());
+  if (volume.is_retained()) {
+    summary.set_name(get_name_before_deletion(record.name()));
+    summary.set_remaining_retention_seconds(volume.get_remaining_retention(state_.get_time()) / 1s);
+  }
   summary.set_volume_id(record.volume_id());
   summary.set_size_bytes(record.size_bytes());
   summary.set_copy_count(record.copy_count());

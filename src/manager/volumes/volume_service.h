@@ -21,6 +21,14 @@ class VolumeService {
   Task<Result<pb::AdminReply>> fence_node(pb::FenceNode request, CommandExecution execution);
   Task<Result<pb::AdminReply>> fence_whole_node(std::string node_name, CommandExecution execution);
   Task<Result<pb::AdminReply>> salvage_volume(pb::SalvageVolume request, CommandExecution execution);
+  // These are in volume_retention.cpp.
+  Task<Result<pb::AdminReply>> rename_volume(pb::RenameVolume request);
+  Task<Result<pb::AdminReply>> retain_volume(pb::RetainVolume request);
+  Task<Result<pb::AdminReply>> undelete_volume(pb::RenameVolume request);
+  Result<pb::AdminReply> purge_volume(const pb::VolumeName& request);
+  // Call about once a second.
+  void purge_expired_volumes();
+
   // Replaces the summary in a reply from the command log with the current state, if the volume still exists.
   void expand_volume_summary(pb::AdminReply& reply) const;
   Result<pb::AdminReply> show_volume(const std::string& name);
@@ -35,6 +43,10 @@ class VolumeService {
   Status check_update(const Volume& volume, const pb::UpdateVolume& request);
   Status extend_volume(Volume& volume, uint64_t size_bytes);
   Task<Status> wait_for_new_groups(std::shared_ptr<Volume> volume);
+  static Status check_deletion(const Volume& volume);
+  void erase_volume(Volume& volume);
+  Task<Result<pb::AdminReply>> store_name(std::shared_ptr<Volume> volume, std::string name,
+                                          uint32_t retention_seconds);
   TimePoint get_deadline() const;
 
   ClusterState& state_;

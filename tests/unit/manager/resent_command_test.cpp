@@ -71,6 +71,23 @@ TEST_P(ResentCommandTest, CreationDoesNotUndoADeletion) {
   EXPECT_EQ(get_status().volume_count(), 1);
 }
 
+TEST_P(ResentCommandTest, RetentionDoesNotUndoAnUndelete) {
+  EXPECT_OK(send_command("retain_volume { name: 'v' retention_seconds: 20 }"));
+  expect_admin("undelete_volume { name: 'v' }");
+  resend_command();
+  simulation.run_for(30s);
+  EXPECT_EQ(expect_admin("list_volumes {}").volumes_size(), 1);
+}
+
+TEST_P(ResentCommandTest, PurgeKeepsAVolumeThatWasDeletedLater) {
+  expect_admin("retain_volume { name: 'v' retention_seconds: 3600 }");
+  EXPECT_OK(send_command("purge_volume { name: 'v' }"));
+  create_volume("v");
+  expect_admin("retain_volume { name: 'v' retention_seconds: 3600 }");
+  resend_command();
+  EXPECT_EQ(expect_admin("list_volumes { deleted: true }").volumes_size(), 1);
+}
+
 TEST_P(ResentCommandTest, CreationReturnsItsVolume) {
   EXPECT_OK(send_command("create_volume { name: 'new' size_bytes: 4096 }"));
   EXPECT_EQ(expect_admin(command).DebugString(), show_volume("new").DebugString());
@@ -219,6 +236,16 @@ TEST_F(CommandLogTest, LostRequestIsExecutedUnlessItsNameWasReused) {
             ErrorCode::kTimeout);
   expect_admin("delete_volume { name: 'other' } first_sent_after_sequence: 3");
   EXPECT_EQ(expect_admin("list_volumes {}").volumes(0).name(), "v");
+}
+
+TEST_F(CommandLogTest, LostDeletionKeepsAVolumeThatWasRenamedToItsName) {
+  start_with_one_group();
+  create_volume("other");
+  expect_admin(kDeletion);
+  expect_admin("rename_volume { name: 'other' new_name: 'v' }");
+  EXPECT_EQ(run_admin("delete_volume { name: 'v' } first_sent_after_sequence: 3").get_code(),
+            ErrorCode::kTimeout);
+  EXPECT_EQ(get_status().volume_count(), 1);
 }
 
 TEST_F(CommandLogTest, NewVoterReceivesTheKeysOfAllLoggedHttpRequests) {
