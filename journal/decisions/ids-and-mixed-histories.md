@@ -24,3 +24,8 @@ The second case was invisible, because each gap had its own random id. All forks
 side has names that side in every group. A recovery is refused unless those ids are equal in all groups that both histories of the volume use.
 
 It is refused also if the operator keeps the history in use. "In use" cannot be proven after a partition, in which both sides have served.
+
+## A restore with memory
+
+A reviewer (a model) noted that targets which return from images with their memory show no reboot, so nothing skips ids. A skip in every term would
+still miss a manager that returns with its memory. A recovery therefore refuses a recorded deletion if none of the targets that recorded it lists a holder of the volume.

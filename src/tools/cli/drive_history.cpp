@@ -2,6 +2,7 @@
 
 #include "base/quoted_text.h"
 #include "manager/metadata/history_id.h"
+#include "protocol/status_states.h"
 #include "target/drive_records.h"
 #include "target/record_reader.h"
 
@@ -36,14 +37,22 @@ Status check_same_history(const DriveRecords& records, uint64_t term_id, AdminSe
       quote_text(records.volumes.front().volume().name()));
 }
 
+bool has_failed(const pb::ClusterStatus& status, const std::string& drive_uuid) {
+  return std::ranges::any_of(status.targets(), [&](const pb::TargetStatus& target) {
+    return std::ranges::any_of(target.drives(), [&](const pb::DriveStatus& drive) {
+      return drive.uuid() == drive_uuid && parse_drive_state(drive.state()) == DriveState::kFailed;
+    });
+  });
+}
+
 }  // namespace
 
 Status check_drive_history(UringEnvironment& environment, Drive& drive, const std::string& drive_uuid,
                            AdminSession& session, const pb::ClusterStatus& status, bool is_listed) {
   uint64_t term_id = 0;
   const Result<DriveRecords> records = run_task(environment, read_records(environment, drive, term_id));
-  // No target could open it either.
-  if (records.get_code() == ErrorCode::kDataLoss) return {};
+  // The fault may be temporary, so only a drive that its target has reported as failed needs no records.
+  if (records.get_code() == ErrorCode::kDataLoss && has_failed(status, drive_uuid)) return {};
   if (!records.is_ok() || records->volumes.empty()) return records.get_status();
   if (!is_listed) TWINBLOCK_RETURN_IF_ERROR(check_same_history(*records, term_id, session, status));
   pb::AdminRequest request;

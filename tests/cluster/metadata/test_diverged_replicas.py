@@ -1,9 +1,15 @@
 """Two histories of one group keep their blocks, and an operator can serve either."""
 
+import mmap
+import re
+
 import pytest
 
+from drive_support import flip_bit, get_checkpoint_offset, read_bytes
+from frontend_support import connect_nbd
 from harness.machine import wait_until
 from maintenance_support import format_drive, start_with_one_group, wait_for_problem, wait_for_target_state
+from map_damage_support import write_until_checkpoint
 from metadata_support import (
     kill_simultaneously,
     read_block,
@@ -116,6 +122,22 @@ def test_format_is_refused_until_the_diverged_replicas_are_deleted(fork):
     fork.return_current_targets()
     cluster.run("cluster", "delete-diverged-replicas")
     assert stop_and_format().returncode == 0
+
+
+def test_format_is_refused_if_the_records_are_unreadable(start_cluster):
+    cluster = start_cluster(drive_size="256M")
+    path = cluster.get_drive_path("target-1")
+    handle = connect_nbd(cluster.serve(cluster.create_volume("data")).get_uri())
+    write_until_checkpoint(handle, path)
+    cluster.kill("target-1")
+    wait_for_target_state(cluster, "target-1", "down")
+    cluster.wait_until_healthy()
+    checkpoint = read_bytes(path, get_checkpoint_offset(path), 512)
+    with open(path, "rb") as drive, mmap.mmap(drive.fileno(), 0, prot=mmap.PROT_READ) as content:
+        offsets = [match.start() for match in re.finditer(re.escape(checkpoint), content)]
+    for offset_bytes in offsets:
+        flip_bit(path, offset_bytes + 24)
+    assert_refused(format_drive(cluster, "target-1"), "--skip-last-copy-check")
 
 
 def test_operator_serves_either_history_and_deletes_the_other(fork):
