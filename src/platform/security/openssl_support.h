@@ -13,6 +13,7 @@ namespace twinblock {
 
 struct OpensslDeleter {
   void operator()(BIO* object) const { BIO_free(object); }
+  void operator()(EVP_CIPHER_CTX* object) const { EVP_CIPHER_CTX_free(object); }
   void operator()(EVP_PKEY* object) const { EVP_PKEY_free(object); }
   void operator()(SSL* object) const { SSL_free(object); }
   void operator()(SSL_CTX* object) const { SSL_CTX_free(object); }

@@ -10,19 +10,19 @@
 
 namespace twinblock {
 
-// Runs the handshakes of one network. They take turns, and between two polls of the loop they get one record
-// or as much time as all its other work took. So a burst of connections neither starves IO nor is starved by
-// it.
+// Runs the handshakes of one network. Each takes about 1 ms of CPU time, so their steps run on the loop's
+// compute thread, where a few at a time have a turn.
 //
 // One new handshake at a time competes for the turn, so the started ones finish instead of all advancing
 // together to their deadlines. The newest starts first: under overload the oldest is about to be dropped, or
 // abandoned by its peer (journal/decisions/request-storms.md).
 class HandshakeRunner {
  public:
-  HandshakeRunner(Environment& environment, OpensslPointer<SSL_CTX> context, Encryption encryption)
+  HandshakeRunner(UringEnvironment& environment, OpensslPointer<SSL_CTX> context, Encryption encryption)
       : environment_(environment), context_(std::move(context)), encryption_(encryption) {}
 
-  // Calls `start_callback`, unless it is null, when the handshake gets its first turn.
+  // Calls `start_callback`, unless it is null, when the handshake gets its first turn. Precondition:
+  // `transport` is a SocketStream.
   Task<Result<std::unique_ptr<Stream>>> authenticate(std::unique_ptr<Stream> transport, TlsSide side,
                                                      TimePoint deadline,
                                                      std::function<void()> start_callback = nullptr);
@@ -30,12 +30,13 @@ class HandshakeRunner {
  private:
   class Admission;
   class Handshake;
+  // Enough to keep the compute thread busy while a loaded loop completes an iteration.
+  static constexpr size_t kTurnCount = 8;
 
-  Environment& environment_;
-  OpensslPointer<SSL_CTX> context_;
+  UringEnvironment& environment_;
+  std::shared_ptr<SSL_CTX> context_;
   Encryption encryption_;
-  Semaphore turn_{environment_, 1};
-  Duration time_budget_{};  // Until the next poll.
+  Semaphore turns_{environment_, kTurnCount};
   bool is_admission_held_ = false;
   IntrusiveList<Waiter> admission_waiters_;
 };

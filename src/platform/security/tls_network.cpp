@@ -80,7 +80,7 @@ class TlsListener final : public Listener, private Runnable {
 
 class TlsNetwork final : public Network {
  public:
-  TlsNetwork(Environment& environment, Network& network, OpensslPointer<SSL_CTX> context,
+  TlsNetwork(UringEnvironment& environment, Network& network, OpensslPointer<SSL_CTX> context,
              Encryption encryption)
       : environment_(environment), network_(network), runner_(environment, std::move(context), encryption) {}
 
@@ -108,7 +108,7 @@ class TlsNetwork final : public Network {
 
 }  // namespace
 
-Result<std::unique_ptr<Network>> create_tls_network(Environment& environment, Network& network,
+Result<std::unique_ptr<Network>> create_tls_network(UringEnvironment& environment, Network& network,
                                                     const Credential& credential, Encryption encryption) {
   if (credential.identity.role == Role::kAnonymous) {
     return make_error(ErrorCode::kPermissionDenied,

@@ -2,9 +2,9 @@
 
 #include <memory>
 
-#include "io/environment.h"
 #include "io/network.h"
 #include "platform/security/credentials.h"
+#include "platform/uring/uring_environment.h"
 
 namespace twinblock {
 
@@ -23,8 +23,8 @@ constexpr size_t kMaxUnfinishedHandshakeCount = 2048;
 
 // Wraps `network` in mutual TLS 1.3. A listener hands over a stream only after its handshake, and bounds the
 // time and memory of unfinished ones. Users check the role, name and revocation of Stream::get_peer().
-// The network must outlive its listeners.
-Result<std::unique_ptr<Network>> create_tls_network(Environment& environment, Network& network,
+// The network must outlive its listeners. Precondition: `network` is a socket network of `environment`.
+Result<std::unique_ptr<Network>> create_tls_network(UringEnvironment& environment, Network& network,
                                                     const Credential& credential, Encryption encryption);
 
 }  // namespace twinblock

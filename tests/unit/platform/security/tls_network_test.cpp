@@ -5,9 +5,10 @@
 #include <deque>
 
 #include "io/task_scope.h"
-#include "platform/security/tls_session.h"
+#include "platform/security/tls_handshake.h"
 #include "platform/uring/socket_stream.h"
 #include "unit/platform/uring/loop_fixture.h"
+#include "unit/platform/uring/thread_limit.h"
 
 namespace twinblock {
 namespace {
@@ -24,17 +25,32 @@ struct RelayHandler : RecordingHandler {
   bool is_corrupting = false;
 };
 
+Result<bool> advance_handshake(TlsSession& session, ByteSpan input, Stream& stream) {
+  Buffer output;
+  Result<bool> is_complete = session.continue_handshake(input, output);
+  stream.send(output);
+  return is_complete;
+}
+
+void send_plain_mode(TlsSession& session, Stream& stream) {
+  const auto cipher = session.create_record_cipher();
+  Buffer record;
+  cipher->append_plain_text(to_bytes("P"), record);
+  cipher->seal_last_record(record);
+  stream.send(record);
+}
+
 // A client that takes each step of its handshake when the test says so.
 struct ManualClient : RecordingHandler {
   ManualClient(SSL_CTX& context, std::unique_ptr<Stream> transport)
-      : stream(std::move(transport)), session(context, TlsSide::kClient, *stream) {
+      : stream(std::move(transport)), session(context, TlsSide::kClient) {
     stream->set_handler(*this);
   }
   // Returns whether the handshake is complete.
   bool continue_handshake() {
     const std::string records = std::exchange(received, {});
-    ByteSpan input = to_bytes(records);
-    return take_value(session.continue_handshake(input));
+    const ByteSpan input = to_bytes(records);
+    return take_value(advance_handshake(session, input, *stream));
   }
 
   std::unique_ptr<Stream> stream;
@@ -56,15 +72,15 @@ class TlsNetworkTest : public LoopFixture {
   void expect_refusal(SSL_CTX& context) {
     RecordingHandler handler;
     const auto stream = connect_unauthenticated(handler);
-    TlsSession session(context, TlsSide::kClient, *stream);
+    TlsSession session(context, TlsSide::kClient);
     bool is_complete = false;
     EXPECT_TRUE(run_until(
         [&] {
-          ByteSpan input = to_bytes(handler.received);
+          const ByteSpan input = to_bytes(handler.received);
           if (!is_complete) {
-            const auto result = session.continue_handshake(input);
+            const auto result = advance_handshake(session, input, *stream);
             is_complete = !result.is_ok() || *result;
-            if (is_complete) std::ignore = session.encrypt(to_bytes("P"));
+            if (result.is_ok() && *result) send_plain_mode(session, *stream);
           }
           handler.received.clear();
           return handler.close_code.has_value();
@@ -156,7 +172,9 @@ TEST_F(TlsNetworkTest, RefusesAClientOfAnotherCluster) {
 }
 
 TEST_F(TlsNetworkTest, RefusesAClientWithoutACertificate) {
-  expect_refusal(*OpensslPointer<SSL_CTX>(SSL_CTX_new(TLS_method())));
+  const OpensslPointer<SSL_CTX> context(SSL_CTX_new(TLS_method()));
+  SSL_CTX_set_keylog_callback(context.get(), SSL_CTX_get_keylog_callback(client_context.get()));
+  expect_refusal(*context);
 }
 
 TEST_F(TlsNetworkTest, RefusesTheAuthorityAsAPeer) {
@@ -211,7 +229,7 @@ TEST_F(TlsNetworkTest, NewConnectionsDoNotDropAStartedHandshake) {
   ASSERT_TRUE(run_until([&] { return handlers.front().close_code || peer.close_code; }));
   ASSERT_FALSE(peer.close_code.has_value());
   ASSERT_TRUE(peer.continue_handshake());
-  ASSERT_TRUE(peer.session.encrypt(to_bytes("P")).is_ok());
+  send_plain_mode(peer.session, *peer.stream);
   EXPECT_TRUE(run_until([&] { return !accepted.empty(); }));
 }
 
@@ -263,6 +281,48 @@ TEST_F(TlsNetworkTest, CompletesABurstOfHandshakes) {
   for (int index = 0; index < 300; ++index) scope.spawn(expect_connection(*client, listener->get_address()));
   loop->run(scope.wait_for_all());
   EXPECT_EQ(accepted.size(), 300U);
+}
+
+TEST_F(TlsNetworkTest, RunsHandshakesOffTheThreadOfTheLoop) {
+  static std::atomic<int> own_thread_step_count;
+  static std::atomic<int> other_thread_step_count;
+  SSL_CTX_set_info_callback(client_context.get(), [](const SSL*, int, int) {
+    ++(gettid() == getpid() ? own_thread_step_count : other_thread_step_count);
+  });
+  HandshakeRunner runner(*loop, std::move(client_context), Encryption::kAlways);
+  auto transport = take_value(connect(sockets, listener->get_address()));
+  EXPECT_TRUE(
+      run_task(*loop, runner.authenticate(std::move(transport), TlsSide::kClient, kNoDeadline)).is_ok());
+  EXPECT_EQ(own_thread_step_count, 0);
+  EXPECT_GT(other_thread_step_count, 0);
+}
+
+TEST_F(TlsNetworkTest, ConnectsWhileNoThreadCanBeCreated) {
+  const ScopedThreadLimit limit;
+  EXPECT_TRUE(connect(*client, listener->get_address()).is_ok());
+}
+
+TEST_F(TlsNetworkTest, DestroysANetworkAtAnyStepOfItsHandshakes) {
+  for (int iteration_count = 0; iteration_count < 40; ++iteration_count) {
+    const auto network = create_network(authority, Role::kClient, Encryption::kAlways);
+    TaskScope scope(*loop);
+    for (int index = 0; index < 3; ++index) scope.spawn(expect_connection(*network, listener->get_address()));
+    for (int index = 0; index < iteration_count; ++index) loop->run_once(loop->get_time() + 1ms);
+  }
+  EXPECT_TRUE(connect(*client, listener->get_address()).is_ok());
+}
+
+TEST_F(TlsNetworkTest, DecryptsRecordsThatArriveWithTheEndOfTheHandshake) {
+  const auto target = create_network(authority, Role::kTarget, Encryption::kAlways);
+  const std::string greeting = make_random_text(300'000);
+  const auto target_listener = take_value(target->listen("127.0.0.1:0", [&](std::unique_ptr<Stream> stream) {
+    stream->send(to_bytes(greeting));
+    accepted.push_back(std::move(stream));
+  }));
+  const auto stream = take_value(connect(*client, target_listener->get_address()));
+  RecordingHandler handler;
+  stream->set_handler(handler);
+  EXPECT_TRUE(run_until([&] { return handler.received == greeting; }));
 }
 
 }  // namespace

@@ -1,0 +1,1 @@
+twinblock_add_fuzzer(tls_records twinblock_security)
