@@ -58,15 +58,7 @@ Duration PollingPolicy::get_spin_time(TimePoint now, bool is_event_expected) con
 }
 
 void PollingPolicy::record_idle_period(TimePoint start, TimePoint end) {
-  const auto add_sample = [](Duration& mean, Duration sample) {
-    mean += (std::min(sample, 2 * kMaxSpinTime) - mean) / 16;
-  };
-  add_sample(mean_idle_time_, end - start);
-  add_sample(mean_busy_time_, start - std::exchange(last_idle_end_, end));
-}
-
-bool PollingPolicy::should_coalesce_events() const {
-  return mode_ == PollingMode::kAdaptive && 2 * mean_idle_time_ > mean_busy_time_;
+  mean_idle_time_ += (std::min(end - start, 2 * kMaxSpinTime) - mean_idle_time_) / 16;
 }
 
 void PollingPolicy::record_preemption(TimePoint now, Duration duration, bool is_machine_overloaded) {

@@ -65,10 +65,7 @@ TEST(PollingPolicyTest, SpinsOnlyWhileEventsAreFrequentAndTheCoreIsFree) {
     }
   };
   EXPECT_EQ(policy.get_spin_time(now), 0ns);
-  record_idle_periods(2us);
-  EXPECT_FALSE(policy.should_coalesce_events());
   record_idle_periods(20us);
-  EXPECT_TRUE(policy.should_coalesce_events());
   EXPECT_GT(policy.get_spin_time(now), 0ns);
   policy.record_preemption(now, 10ms, false);
   EXPECT_GT(policy.get_spin_time(now), 0ns);

@@ -148,7 +148,7 @@ TEST_P(StreamTest, ReportsALostPeerToAPausedSenderWithoutSigpipe) {
   EXPECT_EQ(client->get_queued_bytes(), 0U);
 }
 
-TEST_P(StreamTest, SendsHeldOutputEvenIfThePeerNeverAnswers) {
+TEST_P(StreamTest, SendsBehindADeepPipelineEvenIfThePeerNeverAnswers) {
   server->set_handler(server_handler);
   client->set_pipeline_depth(100);
   for (size_t count = 1; count <= 3; ++count) {
