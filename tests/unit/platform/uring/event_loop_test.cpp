@@ -3,6 +3,7 @@
 
 #include "io/task_scope.h"
 #include "platform/uring/polling_policy.h"
+#include "platform/uring/recent_maximum.h"
 #include "unit/platform/uring/loop_fixture.h"
 
 namespace twinblock {
@@ -54,6 +55,25 @@ TEST_F(EventLoopTest, WaitsUntilADescriptorIsReadable) {
   EXPECT_TRUE(run_until([&] { return scope.is_empty(); }));
 }
 
+TEST_F(EventLoopTest, MeasuresTasksButNotWaitsAsBusyTime) {
+  loop->post([] { std::this_thread::sleep_for(20ms); });
+  const TimePoint start_time = loop->get_time();
+  run_for(200ms);
+  EXPECT_GE(loop->get_longest_busy_time(), 20ms);
+  EXPECT_LE(loop->get_longest_busy_time() + loop->get_total_idle_time(), loop->get_time() - start_time);
+}
+
+TEST(RecentMaximumTest, KeepsAPeakForOneToTwoMinutes) {
+  RecentMaximum maximum;
+  maximum.add_sample(TimePoint(1h + 59s), 9ms);
+  maximum.add_sample(TimePoint(1h + 61s), 2ms);
+  maximum.add_sample(TimePoint(1h + 62s), 1ms);
+  EXPECT_EQ(maximum.get_maximum(TimePoint(1h + 119s)), 9ms);
+  EXPECT_EQ(maximum.get_maximum(TimePoint(1h + 120s)), 2ms);
+  maximum.add_sample(TimePoint(1h + 121s), 1ms);
+  EXPECT_EQ(maximum.get_maximum(TimePoint(1h + 180s)), 1ms);
+}
+
 TEST(PollingPolicyTest, SpinsOnlyWhileEventsAreFrequentAndTheCoreIsFree) {
   PollingPolicy policy(PollingMode::kAdaptive);
   TimePoint now(1h);
@@ -67,9 +87,9 @@ TEST(PollingPolicyTest, SpinsOnlyWhileEventsAreFrequentAndTheCoreIsFree) {
   EXPECT_EQ(policy.get_spin_time(now), 0ns);
   record_idle_periods(20us);
   EXPECT_GT(policy.get_spin_time(now), 0ns);
-  policy.record_preemption(now, 10ms, false);
+  policy.record_preemption(now, 10ms);
   EXPECT_GT(policy.get_spin_time(now), 0ns);
-  policy.record_preemption(now, 10ms, true);
+  policy.record_preemption(now, 20ms);
   EXPECT_EQ(policy.get_spin_time(now), 0ns);
   EXPECT_GT(policy.get_spin_time(now + 2s), 0ns);
   record_idle_periods(600us);
@@ -83,19 +103,20 @@ TEST(PollingPolicyTest, BacksOffOnlyFromACompetitorThatStays) {
   PollingPolicy policy(PollingMode::kAdaptive);
   TimePoint now(1h);
   for (; now < TimePoint(1h + 1s); now += 10ms) {
-    policy.record_preemption(now, 500us, true);
+    policy.record_preemption(now, 500us);
     ASSERT_GT(policy.get_spin_time(now, true), 0ns);
   }
-  policy.record_preemption(now, 4ms, true);
-  EXPECT_EQ(policy.get_spin_time(now + 10ms, true), 0ns);
+  policy.record_preemption(now, 26ms);
+  EXPECT_EQ(policy.get_spin_time(now + 20ms), 0ns);
   EXPECT_GT(policy.get_spin_time(now + 20ms, true), 0ns);
   int spinning_count = 0;
   for (; now < TimePoint(1h + 11s); now += 4ms) {
     if (policy.get_spin_time(now, true) == 0ns) continue;
     ++spinning_count;
-    policy.record_preemption(now, 4ms, true);
+    policy.record_preemption(now, 4ms);
   }
-  EXPECT_LT(spinning_count, 15);
+  constexpr int kMigrationAttemptCount = 2;  // Each tolerates six further preemptions.
+  EXPECT_LT(spinning_count, 15 + 6 * kMigrationAttemptCount);
   EXPECT_GT(policy.get_spin_time(now + 2s, true), 0ns);
 }
 
