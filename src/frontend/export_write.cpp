@@ -1,8 +1,8 @@
 #include "frontend/export_write.h"
 
-#include <isa-l/crc64.h>
-
 #include <bit>
+
+#include "base/crc64.h"
 
 namespace twinblock {
 namespace {
@@ -13,10 +13,7 @@ ByteSpan get_zeros(size_t size_bytes) {
 }
 
 // Not CRC32C: that has one value for all blocks that end with their own CRC32C, as some of ext4's do.
-uint32_t hash_bytes(ByteSpan bytes) {
-  return static_cast<uint32_t>(
-      crc64_jones_norm(0, reinterpret_cast<const unsigned char*>(bytes.data()), bytes.size()));
-}
+uint32_t hash_bytes(ByteSpan bytes) { return static_cast<uint32_t>(compute_normal_crc64(bytes)); }
 
 }  // namespace
 

@@ -1,10 +1,9 @@
 #include "store/block_hashes.h"
 
-#include <isa-l/crc64.h>
-
 #include <algorithm>
 
 #include "base/checksum.h"
+#include "base/crc64.h"
 #include "base/random.h"
 
 namespace twinblock::store {
@@ -24,8 +23,7 @@ using HashArray = std::array<uint32_t, kHashesPerEntry>;
 }  // namespace
 
 uint32_t compute_block_hash(ByteSpan block) {
-  const uint64_t checksum =
-      crc64_jones_refl(0, reinterpret_cast<const unsigned char*>(block.data()), block.size());
+  const uint64_t checksum = compute_reflected_crc64(block);
   return static_cast<uint32_t>(Random(checksum)());
 }
 

@@ -12,6 +12,16 @@ TEST(ChecksumTest, MatchesTheStandardCheckValue) {
   EXPECT_EQ(compute_crc32c(to_bytes("6789"), compute_crc32c(to_bytes("12345"))), 0xe3069283);
 }
 
+TEST(ChecksumTest, EverySizeMatchesAContinuationByteByByte) {
+  std::string text;
+  uint32_t expected = 1;
+  for (int index = 0; index < 600; ++index) {
+    ASSERT_EQ(compute_crc32c(to_bytes(text), 1), expected) << index;
+    text.push_back(static_cast<char>(index * 37));
+    expected = compute_crc32c(to_bytes(text).last(1), expected);
+  }
+}
+
 TEST(BufferTest, KeepsContentAndAlignsWhenItGrows) {
   Buffer buffer(to_bytes("abc"));
   buffer.resize(4096);
