@@ -157,6 +157,16 @@ TEST_P(StreamTest, SendsBehindADeepPipelineEvenIfThePeerNeverAnswers) {
   }
 }
 
+TEST_P(SocketDeliveryTest, SendsHalfOfThePipelineBeforeTheLoopIsIdle) {
+  for (size_t depth = 10; depth < 20; ++depth) {
+    client->set_pipeline_depth(depth);
+    client->send(to_bytes("x"));
+  }
+  EXPECT_EQ(client->get_queued_bytes(), 10);
+  client->set_pipeline_depth(19);
+  EXPECT_EQ(client->get_queued_bytes(), 0);
+}
+
 INSTANTIATE_TEST_SUITE_P(Kinds, StreamTest, testing::Values("tcp", "unix", "authenticated", "encrypted"),
                          [](const auto& test) { return test.param; });
 
