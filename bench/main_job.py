@@ -19,6 +19,7 @@ P99_LIMIT_US = 300
 
 PEAK_CLIENT_COUNT = 6
 PEAK_VOLUME_MIB = 256
+PEAK_VOLUMES = f"--volumes {PEAK_CLIENT_COUNT} --volume-size {PEAK_VOLUME_MIB}M --distribution uniform"
 PEAK_DRIVE_COUNT = 6
 PEAK_DEPTHS = (1, 2, 4, 6, 9, 12, 15, 18, 22, 28, 36, 48, 64)
 QUICK_PEAK_DEPTHS = (2, 5, 9, 15, 22, 36, 64)
@@ -64,12 +65,9 @@ def find_best_iops(reports: list[Json]) -> int:
     return max((int(report["iops"]) for report in reports if report["p99_us"] <= P99_LIMIT_US), default=0)
 
 
-def sweep_depths(settings: Settings, cluster: LocalCluster) -> Json:
+def sweep_depths(settings: Settings, cluster: LocalCluster, volume_flags: str = PEAK_VOLUMES) -> Json:
     """Returns the report of the best depth, or with best_iops 0 that of the lowest p99."""
-    load = (
-        f"--clients {PEAK_CLIENT_COUNT} --volumes {PEAK_CLIENT_COUNT} --volume-size {PEAK_VOLUME_MIB}M"
-        f" --distribution uniform --warmup {0.5 if settings.is_quick else 3}"
-    )
+    load = f"--clients {PEAK_CLIENT_COUNT} {volume_flags} --warmup {0.5 if settings.is_quick else 3}"
     reports: list[Json] = []
     for depth in QUICK_PEAK_DEPTHS if settings.is_quick else PEAK_DEPTHS:
         report = run_counted_bench(
@@ -94,6 +92,33 @@ def measure_peak(settings: Settings) -> Json:
             100 * PEAK_CLIENT_COUNT * PEAK_VOLUME_MIB / PEAK_DRIVE_COUNT / drive_mib
         )
         figures |= select_figures(report, label, "best_iops p99_us depth sends_per_write fill_percent")
+    return figures
+
+
+def measure_stripe_widths(settings: Settings) -> Json:
+    """For each stripe width: B3, and one hot volume on modelled NVMe. Then skewed volumes with an affinity."""
+    flags = f"--targets 2 --drives {PEAK_DRIVE_COUNT} --shards {PEAK_DRIVE_COUNT} --drive-size 1G"
+    names = "best_iops p99_us sends_per_write"
+    widths = (1, 2, 4, 8)
+    figures: Json = {}
+    with limit_cores(18):
+        for width in widths:
+            with start_allocated_cluster(settings, flags) as cluster:
+                report = sweep_depths(settings, cluster, f"{PEAK_VOLUMES} --stripe-width {width}")
+            figures |= select_figures(report, f"width_{width}", names)
+        with start_allocated_cluster(settings, f"{flags} --model-nvme-timing") as cluster:
+            load = f"--clients {PEAK_CLIENT_COUNT} --volumes 1 --volume-size 512M --shared-percent 100"
+            load += " --distribution uniform --queue-depth 128 --warmup 0.5 --seconds 1.5"
+            for width in widths:
+                figures[f"width_{width}.hot_iops"] = int(
+                    cluster.run_bench(f"{load} --stripe-width {width}")["iops"]
+                )
+        with start_allocated_cluster(
+            settings, "--targets 4 --drives 3 --shards 3 --drive-size 1G"
+        ) as cluster:
+            load = f"--volumes {25 * PEAK_CLIENT_COUNT} --volume-size 8M --stripe-width 2"
+            for label, flag in (("scattered", ""), ("affinity", "--affinity")):
+                figures |= select_figures(sweep_depths(settings, cluster, f"{load} {flag}"), label, names)
     return figures
 
 

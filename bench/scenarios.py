@@ -23,7 +23,14 @@ from local_cluster import (
     start_process,
     wait_for_path,
 )
-from main_job import P99_LIMIT_US, find_best_iops, measure_deployment, measure_failover, measure_peak
+from main_job import (
+    P99_LIMIT_US,
+    find_best_iops,
+    measure_deployment,
+    measure_failover,
+    measure_peak,
+    measure_stripe_widths,
+)
 
 # Long enough for the log to wrap and space reclaim to start.
 STEADY = "--warmup 4"
@@ -273,6 +280,7 @@ SCENARIOS: dict[str, Callable[[Settings], Json]] = {
     "B7": measure_hot_block,
     "B8": measure_rebuild,
     "B9": measure_failover,
+    "widths": measure_stripe_widths,
     "B10": measure_nbd,
     "B11": measure_sequential,
     "B12": measure_idle,

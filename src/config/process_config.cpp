@@ -98,6 +98,7 @@ Result<ManagerConfig> load_manager_config(const std::string& path) {
   reader.read_integer("target_silence_timeout_ms", config.target_silence_timeout_ms, 500, 8000);
   reader.read_integer("min_slow_delay_ms", config.min_slow_delay_ms, 1, 10000);
   reader.read_integer("groups_per_volume", config.groups_per_volume, 1, kMaxGroupsPerVolume);
+  reader.read_integer("mirror_target_limit", config.mirror_target_limit, 4, 65536);
   reader.read_boolean("confirm_site_reboot", config.requires_reboot_confirmation);
   reader.read_path("database", config.database_path);
   read_etcd_keys(reader, config.etcd);

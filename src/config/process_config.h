@@ -34,6 +34,7 @@ struct ManagerConfig {
   uint32_t target_silence_timeout_ms = 0;  // 0 selects the default of ManagerOptions, here and below.
   uint32_t min_slow_delay_ms = 0;
   uint32_t groups_per_volume = 0;
+  uint32_t mirror_target_limit = 0;
   bool requires_reboot_confirmation = false;
   std::string database_path;  // Empty if etcd is used.
   EtcdConfig etcd;

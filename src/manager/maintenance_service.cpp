@@ -341,11 +341,32 @@ Result<std::string> MaintenanceService::remove_drives(const pb::ChangeTarget& re
 
 pb::AdminReply MaintenanceService::start_rebalance() {
   state_.edit_cluster().set_is_rebalancing(true);
+  state_.edit_cluster().clear_is_rebalance_cancelled();
   start_moves();
   pb::AdminReply reply;
-  reply.set_message(state_.cluster->is_rebalancing()
-                        ? fmt::format("moving about {} replicas", count_pending_moves())
-                        : "the drives are balanced");
+  if (state_.cluster->is_rebalancing()) {
+    reply.set_message(fmt::format("moving about {} replicas", count_pending_moves()));
+  } else {
+    const std::string obstacle = mover_.find_rebalance_obstacle();
+    reply.set_message(obstacle.empty() ? "the drives are balanced" : obstacle);
+    reply.mutable_rebalance_plan()->set_obstacle(obstacle);
+  }
+  return reply;
+}
+
+pb::AdminReply MaintenanceService::plan_rebalance() {
+  pb::AdminReply reply;
+  *reply.mutable_rebalance_plan() = mover_.plan_rebalance();
+  return reply;
+}
+
+pb::AdminReply MaintenanceService::cancel_rebalance() {
+  pb::AdminReply reply;
+  reply.set_message("no rebalance is running");
+  if (!state_.cluster->is_rebalancing()) return reply;
+  mover_.end_rebalance();
+  state_.edit_cluster().set_is_rebalance_cancelled(true);
+  reply.set_message("the rebalance is cancelled; the moves that have started will finish");
   return reply;
 }
 

@@ -15,6 +15,8 @@ class MaintenanceService {
 
   Task<Result<pb::AdminReply>> change_target(pb::ChangeTarget request, CommandExecution execution);
   pb::AdminReply start_rebalance();
+  pb::AdminReply plan_rebalance();
+  pb::AdminReply cancel_rebalance();
   void start_moves() { mover_.start_moves(); }
   uint32_t count_pending_moves() const { return mover_.count_pending_moves(); }
 

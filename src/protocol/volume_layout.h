@@ -15,6 +15,7 @@ namespace twinblock {
 
 // Lists of up to this many groups are stored inline, because each IO reads them.
 constexpr size_t kTypicalGroupCount = 8;
+constexpr uint32_t kMaxStripeWidth = 64;
 
 class VolumeLayout {
  public:

@@ -1,9 +1,12 @@
 // Chooses groups for volumes and drives for replicas. See journal/decisions/placement.md.
 #pragma once
 
-#include "manager/groups/destination_filter.h"
+#include "manager/placement/pool_capacity.h"
 
 namespace twinblock::manager {
+
+// A volume with more groups spreads in proportion to capacity by itself, so moves do not count its groups.
+constexpr size_t kMaxSpreadGroupCount = 128;
 
 class Placement {
  public:
@@ -11,7 +14,7 @@ class Placement {
 
   // Charges an extent of at least `size_bytes` to existing and new groups. The caller links them to the
   // volume. Fails with kNoSpace or kUnavailable, and then changes nothing.
-  Result<pb::VolumeExtent> allocate_extent(uint64_t size_bytes, uint32_t copy_count);
+  Result<pb::VolumeExtent> allocate_extent(const pb::VolumeRecord& volume, uint64_t size_bytes);
 
   // E3. Prefers a drive with physical space in a rack that `members` do not use, and spreads concurrent
   // copies over the targets. Returns null if no target is left. The replica is assumed to take at least
@@ -29,32 +32,23 @@ class Placement {
   // The same, but with overcommit the provisioned bytes set no limit.
   Drive* choose_emptier_destination(const Group& group, const Drive& source, double max_used_fraction);
 
-  uint64_t get_group_limit_bytes();
-  bool has_enough_racks(uint32_t copy_count);
+  // For a caller with further conditions.
+  DestinationFilter make_move_filter(const Group& group, const Drive& source);
+  Drive* choose_copy_destination(const Group& group, DestinationFilter filter) const;
+  // Positive if the move widens a stripe or an affinity, or exceeds mirror_target_limit.
+  double get_locality_penalty(const Group& group, const DestinationFilter& filter,
+                              const Drive& destination) const;
+
+  const PoolCapacity& get_capacity();
+  bool has_enough_racks(uint32_t copy_count) { return get_capacity().has_enough_racks(copy_count); }
 
  private:
-  struct Capacity {
-    uint64_t version = 0;
-    uint64_t group_limit_bytes = 0;
-    size_t target_count = 0;
-    size_t rack_count = 0;
-    double largest_target_fraction = 0;
-  };
-  class ExtentBuilder;
-
-  const Capacity& get_capacity();
-  uint64_t get_provisionable_bytes(const Drive& drive) const;
-  // Accepts the drives that can take a new column and keep their share of the rebuild reserve.
-  DestinationFilter make_column_filter(uint64_t column_bytes, uint32_t copy_count);
   DestinationFilter make_copy_filter(const Group& group, DriveList members) const;
-  DestinationFilter make_move_filter(const Group& group, const Drive& source);
-  Drive* choose_copy_destination(const DestinationFilter& filter,
-                                 uint64_t max_target_copy_count = UINT64_MAX) const;
   // Ignores the provisioned bytes, and then the racks too.
-  Drive* choose_fallback_destination(DestinationFilter filter) const;
+  Drive* choose_fallback_destination(const Group& group, DestinationFilter filter) const;
 
   ClusterState& state_;
-  Capacity capacity_;
+  std::optional<PoolCapacity> capacity_;
 };
 
 }  // namespace twinblock::manager

@@ -1,14 +1,12 @@
 #include "manager/groups/replica_mover.h"
 
 #include "base/simulation_hooks.h"
-#include "manager/groups/unreadable_blocks.h"
+#include "manager/placement/rebalance_planner.h"
+#include "manager/placement/stripe_positions.h"
 
 namespace twinblock::manager {
 namespace {
 
-constexpr uint32_t kMaxMovesPerDrive = 2;
-// Rebalancing leaves differences below this fraction of the mean load.
-constexpr double kBalanceTolerance = 0.05;
 // A drive is filling if it is above kMinFillThreshold, and exceeds the mean used fraction by
 // kFillToleranceShare of the mean free fraction, and at least by kMinFillTolerance.
 constexpr double kMinFillThreshold = 0.6;
@@ -16,26 +14,58 @@ constexpr double kFillToleranceShare = 0.25;
 constexpr double kMinFillTolerance = 0.02;
 // A rebalance waits this long for a drive that has become unusable during it.
 constexpr Duration kAbsentDestinationTimeout = 60s;
-// Bounds the time of one call.
+// These bound the time of one call.
 constexpr size_t kMaxFillingSourceCount = 32;
+constexpr int kMaxBalanceMoveCount = 32;
+constexpr int kMaxPlannedMoveCount = 100;
 
 uint32_t count_running_moves(const Drive& source) {
   return std::ranges::count_if(
       source.groups, [&](const auto& entry) { return entry.second->stored->move_source == &source; });
 }
 
-// Largest first, because small groups fit in the space that remains.
-std::vector<Group*> list_movable_groups(const Drive& source) {
-  std::vector<Group*> groups;
-  for (const auto& [id, group] : source.groups) {
-    if (group->has_data() &&
-        std::ranges::count(group->allocations, &source, &Group::DriveAllocation::drive) > 0)
-      groups.push_back(group);
+DriveList list_fullest_drives_first(const ClusterState& state) {
+  DriveList drives;
+  for (const auto& [key, drive] : state.placeable_drives) drives.push_back(drive);
+  std::ranges::reverse(drives);
+  return drives;
+}
+
+// Charges groups to other drives as if they had moved, until it is destroyed.
+class SimulatedMoves {
+ public:
+  explicit SimulatedMoves(ClusterState& state) : state_(state) {}
+  SimulatedMoves(const SimulatedMoves&) = delete;
+  SimulatedMoves& operator=(const SimulatedMoves&) = delete;
+
+  ~SimulatedMoves() {
+    for (auto& [id, allocations] : original_allocations_) {
+      Group& group = *state_.find_group(to_integer(id));
+      state_.set_allocations(group, std::move(allocations), group.provisioned_bytes);
+    }
   }
-  std::ranges::sort(groups, [](const Group* first, const Group* second) {
-    return std::pair(second->used_bytes, first->get_id()) < std::pair(first->used_bytes, second->get_id());
-  });
-  return groups;
+
+  void move_group(Group& group, const Drive& source, Drive& destination) {
+    std::vector<Group::DriveAllocation> allocations = group.allocations;
+    original_allocations_.emplace(group.get_id(), allocations);
+    std::ranges::find(allocations, &source, &Group::DriveAllocation::drive)->drive = &destination;
+    state_.set_allocations(group, std::move(allocations), group.provisioned_bytes);
+  }
+
+ private:
+  ClusterState& state_;
+  std::map<GroupId, std::vector<Group::DriveAllocation>> original_allocations_;
+};
+
+pb::PlannedMove describe_move(const Group& group, const Drive& source, const Drive& destination) {
+  pb::PlannedMove move;
+  move.set_group_id(to_integer(group.get_id()));
+  move.set_source_target(source.target->get_name());
+  move.set_source_drive_uuid(source.get_uuid());
+  move.set_destination_target(destination.target->get_name());
+  move.set_destination_drive_uuid(destination.get_uuid());
+  move.set_used_bytes(group.used_bytes);
+  return move;
 }
 
 }  // namespace
@@ -59,13 +89,12 @@ void ReplicaMover::start_moves() {
     });
     drive.is_drain_blocked = drive.stored->is_draining() && lacks_destination && !is_moving;
   }
-  const double fill_threshold = compute_fill_threshold();
+  const double fill_threshold = compute_fill_threshold(state_.cluster->is_rebalancing());
   const bool is_relieving = relieve_filling_drives(fill_threshold);
   if (!state_.cluster->is_rebalancing()) return;
   const bool is_waiting = awaits_absent_destination();
   if (continue_rebalance(fill_threshold) || is_relieving || is_waiting) return;
-  state_.edit_cluster().set_is_rebalancing(false);
-  max_destination_count_ = 0;
+  end_rebalance();
 }
 
 bool ReplicaMover::awaits_absent_destination() {
@@ -78,7 +107,7 @@ bool ReplicaMover::awaits_absent_destination() {
 
 std::vector<const Group*> ReplicaMover::find_undrainable_groups() {
   std::vector<const Group*> undrainable_groups;
-  std::map<GroupId, std::vector<Group::DriveAllocation>> original_allocations;
+  SimulatedMoves moves(state_);
   for (auto& [uuid, drive] : state_.drives) {
     if (!drive.stored->is_draining() || !drive.is_reachable()) continue;
     for (Group* group : list_movable_groups(drive)) {
@@ -87,17 +116,50 @@ std::vector<const Group*> ReplicaMover::find_undrainable_groups() {
         undrainable_groups.push_back(group);
         continue;
       }
-      std::vector<Group::DriveAllocation> allocations = group->allocations;
-      original_allocations.emplace(group->get_id(), allocations);
-      std::ranges::find(allocations, &drive, &Group::DriveAllocation::drive)->drive = destination;
-      state_.set_allocations(*group, std::move(allocations), group->provisioned_bytes);
+      moves.move_group(*group, drive, *destination);
     }
   }
-  for (auto& [id, allocations] : original_allocations) {
-    Group& group = state_.groups.at(id);
-    state_.set_allocations(group, std::move(allocations), group.provisioned_bytes);
-  }
   return undrainable_groups;
+}
+
+pb::RebalancePlan ReplicaMover::plan_rebalance() {
+  const double fill_threshold = compute_fill_threshold(true);
+  const RebalancePlanner planner(state_, placement_, fill_threshold);
+  SimulatedMoves moves(state_);
+  const auto choose_move = [&](const Drive& source) -> std::optional<BalanceMove> {
+    for (Group* group : list_movable_groups(source)) {
+      Drive* destination = choose_relief_destination(*group, source, fill_threshold);
+      if (destination != nullptr && can_start_move(state_, *group, source))
+        return BalanceMove{{group}, destination};
+    }
+    return planner.choose_move(source);
+  };
+  pb::RebalancePlan plan;
+  for (int previous_count = -1; std::exchange(previous_count, plan.moves_size()) < plan.moves_size();) {
+    for (const Drive* source : list_fullest_drives_first(state_)) {
+      const std::optional<BalanceMove> move = choose_move(*source);
+      if (!move) continue;
+      if (plan.moves_size() >= kMaxPlannedMoveCount) {
+        plan.set_unlisted_move_count(std::max(estimate_balance_move_count(), 1U));
+        return plan;
+      }
+      for (Group* group : move->groups) {
+        *plan.add_moves() = describe_move(*group, *source, *move->destination);
+        moves.move_group(*group, *source, *move->destination);
+      }
+    }
+  }
+  plan.set_obstacle(planner.find_obstacle());
+  return plan;
+}
+
+std::string ReplicaMover::find_rebalance_obstacle() const {
+  return RebalancePlanner(state_, placement_, compute_fill_threshold(true)).find_obstacle();
+}
+
+void ReplicaMover::end_rebalance() {
+  state_.edit_cluster().set_is_rebalancing(false);
+  max_destination_count_ = 0;
 }
 
 bool ReplicaMover::move_groups(Drive& source, const DestinationChooser& choose_destination) {
@@ -105,10 +167,7 @@ bool ReplicaMover::move_groups(Drive& source, const DestinationChooser& choose_d
   bool is_waiting = false;
   for (Group* group : list_movable_groups(source)) {
     if (move_count >= kMaxMovesPerDrive) break;
-    if (group->stored->move_source != nullptr || state_.incomplete_groups.contains(group->get_id()) ||
-        !group->is_serving() || holds_last_damaged_copy(*group, source)) {
-      continue;
-    }
+    if (!can_start_move(state_, *group, source)) continue;
     Drive* destination = choose_destination(*group);
     if (destination == nullptr) continue;
     if (destination->incoming_copy_count >= kMaxMovesPerDrive) {
@@ -135,7 +194,7 @@ void ReplicaMover::start_move(Group& group, Drive& source, Drive& destination) {
   state_.wake_group(group);
 }
 
-double ReplicaMover::compute_fill_threshold() const {
+double ReplicaMover::compute_fill_threshold(bool is_rebalancing) const {
   double used_bytes = 0;
   double capacity_bytes = 1;
   for (const auto& [key, drive] : state_.placeable_drives) {
@@ -145,8 +204,8 @@ double ReplicaMover::compute_fill_threshold() const {
   }
   const double mean_fraction = used_bytes / capacity_bytes;
   const double tolerance = std::max(kFillToleranceShare * (1 - mean_fraction), kMinFillTolerance);
-  return state_.cluster->is_rebalancing() ? mean_fraction + std::min(tolerance, kBalanceTolerance)
-                                          : std::max(mean_fraction + tolerance, kMinFillThreshold);
+  return is_rebalancing ? mean_fraction + std::min(tolerance, kBalanceTolerance)
+                        : std::max(mean_fraction + tolerance, kMinFillThreshold);
 }
 
 // Each move leaves its destination emptier than its source was, so the moves end.
@@ -168,72 +227,64 @@ bool ReplicaMover::relieve_filling_drives(double fill_threshold) {
   }
   bool is_moving = false;
   for (Drive* source : sources) {
-    is_moving |= move_groups(*source, [&](const Group& group) -> Drive* {
-      const double fraction = get_projected_fraction(*source);
-      const double half_group_fraction = get_projected_fraction(*source, group.used_bytes / 2) - fraction;
-      if (group.used_bytes == 0 || fraction <= fill_threshold) return nullptr;
-      return placement_.choose_emptier_destination(group, *source, fraction - half_group_fraction);
-    });
+    is_moving |= move_groups(
+        *source, [&](Group& group) { return choose_relief_destination(group, *source, fill_threshold); });
   }
   return is_moving;
 }
 
-double ReplicaMover::get_load(const Drive& drive, uint64_t size_bytes) const {
-  return static_cast<double>(size_bytes) /
-         (static_cast<double>(drive.stored->capacity_bytes()) * state_.options.overcommit_ratio);
+Drive* ReplicaMover::choose_relief_destination(Group& group, const Drive& source, double fill_threshold) {
+  const double fraction = get_projected_fraction(source);
+  if (group.used_bytes == 0 || fraction <= fill_threshold) return nullptr;
+  // Only a drive that may fill up justifies a wider stripe.
+  if (fraction <= kMinFillThreshold && list_inseparable_groups(state_, group).size() > 1) return nullptr;
+  const double half_group_fraction = get_projected_fraction(source, group.used_bytes / 2) - fraction;
+  return placement_.choose_emptier_destination(group, source, fraction - half_group_fraction);
 }
 
-double ReplicaMover::get_mean_load() const {
-  double total_load = 0;
-  for (const auto& [key, drive] : state_.placeable_drives) total_load += key.first;
-  return total_load / static_cast<double>(std::max<size_t>(state_.placeable_drives.size(), 1));
-}
-
-// Every move that improves the balance lowers the sum of the squared loads, and takes no drive above
-// `fill_threshold`, so this ends.
+// Each drive starts one move in a pass, as in plan_rebalance().
 bool ReplicaMover::continue_rebalance(double fill_threshold) {
-  const double tolerance = kBalanceTolerance * get_mean_load();
-  DriveList sources;
-  for (const auto& [key, drive] : state_.placeable_drives) sources.push_back(drive);
+  const RebalancePlanner planner(state_, placement_, fill_threshold);
   bool is_moving = false;
-  for (auto entry = sources.rbegin(); entry != sources.rend(); ++entry) {
-    Drive& source = **entry;
-    const auto choose_destination = [&](const Group& group) -> Drive* {
-      if (shares_rack_with_mirror(group, source) &&
-          placement_.has_enough_racks(group.get_active().copy_count()))
-        return placement_.choose_move_destination(group, source);
-      Drive* destination = placement_.choose_move_destination(group, source, fill_threshold);
-      if (destination == nullptr) return nullptr;
-      const double group_load = std::max(get_load(source, group.provisioned_bytes),
-                                         get_load(*destination, group.provisioned_bytes));
-      const double difference = source.load_key->first - destination->load_key->first;
-      return difference > std::max(1.5 * group_load, tolerance) ? destination : nullptr;
-    };
-    const bool is_overloaded =
-        source.load_key->first - state_.placeable_drives.begin()->first.first > tolerance;
-    const bool has_rack_violation = std::ranges::any_of(
-        source.groups, [&](const auto& group) { return shares_rack_with_mirror(*group.second, source); });
-    is_moving |= is_overloaded || has_rack_violation ? move_groups(source, choose_destination)
-                                                     : count_running_moves(source) > 0;
+  int move_count = 0;
+  for (uint32_t pass = 0; pass < kMaxMovesPerDrive && (pass == 0 || move_count > 0); ++pass) {
+    for (Drive* source : list_fullest_drives_first(state_)) {
+      const uint32_t running_count = count_running_moves(*source);
+      is_moving |= running_count > 0;
+      if (running_count >= kMaxMovesPerDrive) continue;
+      const std::optional<BalanceMove> move = planner.choose_move(*source);
+      if (!move) continue;
+      if (move->destination->incoming_copy_count < kMaxMovesPerDrive) {
+        for (Group* group : move->groups) start_move(*group, *source, *move->destination);
+      }
+      if (++move_count == kMaxBalanceMoveCount) return true;
+    }
   }
-  return is_moving;
+  return is_moving || move_count > 0;
+}
+
+uint32_t ReplicaMover::estimate_balance_move_count() const {
+  const double mean_load = get_mean_load(state_);
+  double move_count = 0;
+  for (const auto& [key, drive] : state_.placeable_drives) {
+    if (key.first > mean_load) move_count += drive->replica_count * (1 - mean_load / key.first);
+  }
+  return static_cast<uint32_t>(move_count);
 }
 
 uint32_t ReplicaMover::count_pending_moves() const {
-  const double mean_load = get_mean_load();
-  double move_count = 0;
+  const bool is_rebalancing = state_.cluster->is_rebalancing();
+  uint32_t move_count = 0;
   for (const auto& [uuid, drive] : state_.drives) {
     if (drive.should_move_replicas()) {
-      move_count += static_cast<double>(std::ranges::count_if(drive.groups, [&](const auto& entry) {
+      move_count += std::ranges::count_if(drive.groups, [&](const auto& entry) {
         return !entry.second->volumes.empty() && is_named(*entry.second, drive);
-      }));
-    } else if (state_.cluster->is_rebalancing() && drive.load_key) {
-      const double load = drive.load_key->first;
-      move_count +=
-          count_running_moves(drive) + (load > mean_load ? drive.replica_count * (1 - mean_load / load) : 0);
+      });
+    } else if (is_rebalancing && drive.load_key) {
+      move_count += count_running_moves(drive);
     }
   }
-  return std::max<uint32_t>(static_cast<uint32_t>(move_count), state_.cluster->is_rebalancing() ? 1 : 0);
+  return is_rebalancing ? std::max(move_count + estimate_balance_move_count(), 1U) : move_count;
 }
 
 }  // namespace twinblock::manager

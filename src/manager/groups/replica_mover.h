@@ -19,21 +19,27 @@ class ReplicaMover {
   uint32_t count_pending_moves() const;
   // Plans the moves of all draining drives, and changes nothing. Returns the groups without a destination.
   std::vector<const Group*> find_undrainable_groups();
+  // The moves that a rebalance would make. Changes nothing.
+  pb::RebalancePlan plan_rebalance();
+  // See RebalancePlan.obstacle.
+  std::string find_rebalance_obstacle() const;
+  // Its running moves continue.
+  void end_rebalance();
 
  private:
-  using DestinationChooser = std::function<Drive*(const Group&)>;
+  using DestinationChooser = std::function<Drive*(Group&)>;
 
   // Starts moves from `source`, the groups with most data first. Returns whether any runs or waits for
   // another.
   bool move_groups(Drive& source, const DestinationChooser& choose_destination);
   void start_move(Group& group, Drive& source, Drive& destination);
   // The projected used fraction above which a drive gives up data.
-  double compute_fill_threshold() const;
+  double compute_fill_threshold(bool is_rebalancing) const;
+  Drive* choose_relief_destination(Group& group, const Drive& source, double fill_threshold);
   bool relieve_filling_drives(double fill_threshold);
   bool continue_rebalance(double fill_threshold);
   bool awaits_absent_destination();
-  double get_mean_load() const;
-  double get_load(const Drive& drive, uint64_t size_bytes) const;
+  uint32_t estimate_balance_move_count() const;
 
   ClusterState& state_;
   Placement& placement_;

@@ -38,6 +38,18 @@ void reindex_drive(ClusterState& state, Drive& drive) {
   state.placeable_drives[*drive.load_key] = &drive;
 }
 
+void count_shared_group(const Group& group, int sign) {
+  for (const Group::DriveAllocation& allocation : group.allocations) {
+    auto& counts = allocation.drive->target->shared_group_counts;
+    for (const Group::DriveAllocation& mirror : group.allocations) {
+      if (mirror.drive->target == allocation.drive->target) continue;
+      const auto entry = counts.try_emplace(mirror.drive->target->get_name()).first;
+      entry->second += sign;
+      if (entry->second == 0) counts.erase(entry);
+    }
+  }
+}
+
 }  // namespace
 
 ReplicaAssignment* Group::find_assignment(std::string_view drive_uuid) {
@@ -118,8 +130,10 @@ Drive& ClusterState::add_drive(const std::string& uuid, Target& target) {
   if (drive.target != &target) {
     edit_drive(drive).set_target_name(target.get_name());
     ++drive_set_version;
+    for (const auto& [id, group] : drive.groups) count_shared_group(*group, -1);
+    drive.target = &target;
+    for (const auto& [id, group] : drive.groups) count_shared_group(*group, 1);
   }
-  drive.target = &target;
   target.drives[uuid] = &drive;
   return drive;
 }
@@ -198,6 +212,7 @@ void ClusterState::update_allocations(Group& group) {
 void ClusterState::set_allocations(Group& group, std::vector<Group::DriveAllocation> allocations,
                                    uint64_t provisioned_bytes) {
   const auto apply_allocations = [&](int sign) {
+    count_shared_group(group, sign);
     for (const auto [drive, is_copying] : group.allocations) {
       drive->provisioned_bytes += sign * group.provisioned_bytes;
       drive->allocated_used_bytes += sign * group.used_bytes;
@@ -241,6 +256,8 @@ Volume& ClusterState::add_volume(pb::StoredVolume stored) {
   link_groups(*volume);
   for (const pb::AttachmentRecord& record : volume->get_state().attachments())
     index_attachment(*volume, record);
+  if (const std::string& affinity = volume->get_record().affinity(); !affinity.empty())
+    volumes_by_affinity[affinity][volume->get_id()] = volume.get();
   return *volume;
 }
 
@@ -286,6 +303,10 @@ void ClusterState::remove_volume(Volume& volume) {
   edit_volume(volume);
   if (volume.stored_base.has_patch) changes_.erased_volume_patches.insert(volume.get_id());
   retained_volumes.erase(volume.get_name());
+  if (auto* members = find_value(volumes_by_affinity, volume.get_record().affinity())) {
+    members->erase(volume.get_id());
+    if (members->empty()) volumes_by_affinity.erase(volume.get_record().affinity());
+  }
   volume.is_deleted = true;
   volume.changes.notify_all();
   volumes_by_name.erase(volume.get_name());

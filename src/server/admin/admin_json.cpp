@@ -106,6 +106,7 @@ Json convert_reply_to_json(const pb::AdminRequest& request, const pb::AdminReply
     status["rebuild"] = convert_to_json(reply.status().rebuild());
     return status;
   }
+  if (request.has_plan_rebalance()) return convert_to_json(reply.rebalance_plan());
   const auto convert_list = [&](const char* key, bool is_page) {
     Json list = {{key, std::move(convert_to_json(reply)[key])}};
     if (is_page) list["total_count"] = reply.total_count();

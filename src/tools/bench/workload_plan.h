@@ -25,6 +25,8 @@ struct Options {
   uint64_t volume_size_bytes = 0;
   uint64_t data_size_bytes = 0;  // Of all volumes together. Zero selects all their blocks.
   uint32_t copy_count = 2;
+  uint32_t stripe_width = 0;
+  bool uses_affinity = false;  // One for the volumes of each node.
   double shared_percent = 0;   // Of the volumes.
   uint32_t sharer_count = 64;  // Nodes per shared volume.
   uint64_t block_size_bytes = kBlockSize;

@@ -1,5 +1,6 @@
 #include <random>
 
+#include "protocol/volume_layout.h"
 #include "tools/bench/benchmark.h"
 #include "tools/cli/command.h"
 #include "tools/cli/output.h"
@@ -87,6 +88,9 @@ void add_volume_options(CLI::App& command, bench::Options& options) {
   add_size_option(command, "--data-size", options.data_size_bytes,
                   "Total data, spread sparsely over the volumes (default: all their blocks)");
   add_number(command, "--copies", options.copy_count, 2, 3, "Copies of each volume");
+  add_number(command, "--stripe-width", options.stripe_width, 1, kMaxStripeWidth,
+             "Stripe width of each volume");
+  command.add_flag("--affinity", options.uses_affinity, "Give the volumes of each node one affinity");
   const auto set_mode = [&options](const std::string& mode) {
     if (mode == "shared") options.shared_percent = 100;
   };

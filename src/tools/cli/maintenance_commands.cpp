@@ -1,9 +1,6 @@
 #include <fmt/format.h>
 
-#include <map>
-
 #include "base/quoted_text.h"
-#include "protocol/status_outage.h"
 #include "protocol/status_states.h"
 #include "tools/cli/maintenance.h"
 
@@ -120,52 +117,6 @@ Result<std::string> run_remove(AdminSession& session, const MaintenanceOptions& 
   return fmt::format("{} is removed; its files remain in {}", local->id, local->directory.string());
 }
 
-// The UUID of each drive that takes replicas, with the name of its target.
-Result<std::map<std::string, std::string>> fetch_usable_drives(AdminSession& session) {
-  const Result<pb::ClusterStatus> status = session.fetch_status();
-  if (!status.is_ok()) return status.get_status();
-  std::map<std::string, std::string> drives;
-  for (const pb::TargetStatus& target : status->targets()) {
-    for (const pb::DriveStatus& drive : target.drives()) {
-      if (parse_target_state(target.state()) == TargetState::kUp &&
-          parse_drive_state(drive.state()) == DriveState::kUp)
-        drives[drive.uuid()] = target.id();
-    }
-  }
-  return drives;
-}
-
-Result<std::string> run_rebalance(AdminSession& session, const MaintenanceOptions& options) {
-  const auto initial_drives = fetch_usable_drives(session);
-  if (!initial_drives.is_ok()) return initial_drives.get_status();
-  pb::AdminRequest request;
-  request.mutable_rebalance();
-  const StepTimer timer(session, options);
-  // A metadata recovery ends a rebalance too, so only a request that starts no move shows the balance.
-  for (bool has_waited = true; std::exchange(has_waited, false);) {
-    TWINBLOCK_RETURN_IF_ERROR(session.send_request(request).get_status());
-    if (options.skips_wait) return "rebalancing has started";
-    TWINBLOCK_RETURN_IF_ERROR(wait_for_status(
-        session, "rebalancing", timer.get_remaining_time(), [&](const pb::ClusterStatus& status) {
-          if (status.pending_move_count() == 0 && status.rebuild().group_count() == 0 && !has_outage(status))
-            return std::string();
-          has_waited = true;
-          return status.pending_move_count() == 0
-                     ? "the rebalance waits: " + describe_health(status)
-                     : fmt::format("{} moves are pending", status.pending_move_count());
-        }));
-  }
-  const auto final_drives = fetch_usable_drives(session);
-  if (!final_drives.is_ok()) return final_drives.get_status();
-  for (const auto& [uuid, target_name] : *initial_drives) {
-    if (final_drives->contains(uuid)) continue;
-    return make_error(ErrorCode::kUnavailable,
-                      "the rebalance has ended without drive {} of {}; repeat it when that drive is up", uuid,
-                      target_name);
-  }
-  return "the replicas are balanced";
-}
-
 Result<std::string> run_rolling_restart(AdminSession& session, const MaintenanceOptions& options) {
   const auto skipped_names = restart_cluster(session, options);
   if (!skipped_names.is_ok()) return skipped_names.get_status();
@@ -221,9 +172,6 @@ const CommandRegistration kRegistration([](CommandLine& command_line) {
   add_exec_option(remove, *options, "stop");
   add_assume_lost_flag(remove, *options);
 
-  add_wait_options(
-      add_command("cluster rebalance", "Spread the replicas evenly over the drives", run_rebalance),
-      *options);
   CLI::App& rolling_restart =
       add_command("cluster restart", "Restart every manager and target, one at a time", run_rolling_restart);
   add_exec_option(rolling_restart, *options, "restart");

@@ -1,8 +1,13 @@
 """Placement on targets with several drives."""
 
+import json
+
 import pytest
 
 from harness.known_issue import expect_defect, known_issue
+from metadata_support import wait_for_running_targets
+from operations_support import assert_refused
+from recovery_support import MIB, check_volume, fill_volume
 
 
 def list_provisioned_bytes(cluster):
@@ -32,8 +37,37 @@ def test_rebalance_fills_new_drives_with_as_many_targets_as_copies(start_cluster
     for target_id in cluster.list_process_ids("target"):
         cluster.run("drive", "add", target_id, cluster.get_drive_path(target_id, 2), size="1G")
         cluster.run("target", "restart", target_id)
-    cluster.run("cluster", "rebalance")
+    assert_refused(cluster.run("cluster", "rebalance", check=False), "stays empty")
     drives = [drive for target in cluster.get_status()["targets"] for drive in target["drives"]]
     assert len(drives) == 4
     with expect_defect():
         assert all(drive["replica_count"] > 0 for drive in drives)
+
+
+def test_rebalance_follows_its_dry_run_and_keeps_the_stripe_width(start_cluster):
+    def list_targets(name):
+        groups = cluster.show_volume(name)["groups"]
+        return {replica["target"] for group in groups for replica in group["replicas"]}
+
+    cluster = start_cluster(targets=2, drive_size="256M")
+    names = [f"data-{index}" for index in range(4)]
+    for name in names:
+        cluster.run("volume", "create", name, size="24M", stripe_width=1, affinity="node-1")
+        fill_volume(cluster, name, MIB)
+    volume = cluster.show_volume(names[0])
+    assert (volume["stripe_width"], volume["affinity"]) == (1, "node-1")
+    assert len(volume["groups"]) > 1
+    cluster.start(targets=4, drive_size="256M")
+    wait_for_running_targets(cluster, 4)
+
+    assert "would move" in cluster.run("cluster", "rebalance", dry_run=True).stdout
+    plan = json.loads(cluster.run("cluster", "rebalance", "--dry-run", "--json").stdout)
+    assert {move["destination_target"] for move in plan["moves"]} >= {"target-3", "target-4"}
+    assert set().union(*map(list_targets, names)) == {"target-1", "target-2"}
+    assert "no rebalance is running" in cluster.run("cluster", "rebalance", cancel=True).stdout
+
+    cluster.run("cluster", "rebalance")
+    assert len(set().union(*map(list_targets, names))) == 4
+    for name in names:
+        assert len(list_targets(name)) == 2
+        check_volume(cluster, name, MIB)

@@ -1,0 +1,117 @@
+#include "manager/placement/pool_capacity.h"
+
+#include <limits>
+#include <numeric>
+
+namespace twinblock::manager {
+namespace {
+
+double get_target_bytes(const ClusterState& state, const Target& target) {
+  double size_bytes = 0;
+  for (const auto& [uuid, drive] : target.drives) {
+    if (drive->load_key) size_bytes += static_cast<double>(get_provisionable_bytes(state, *drive));
+  }
+  return size_bytes;
+}
+
+// The largest volume that fits in the surplus of `filter`, with at most one copy in each target or rack.
+double compute_max_volume_bytes(const ClusterState& state, const DestinationFilter& filter,
+                                uint32_t copy_count) {
+  std::map<std::pair<std::string_view, std::string_view>, double> free_bytes;  // By rack, or else by target.
+  for (const auto& [key, drive] : state.placeable_drives) {
+    if (!filter.accepts_drive(*drive, state.get_time())) continue;
+    const std::string& rack = drive->target->stored->rack();
+    double& sum = filter.needs_distinct_rack && !rack.empty() ? free_bytes[{rack, ""}]
+                                                              : free_bytes[{"", drive->target->get_name()}];
+    sum += filter.get_provisionable_surplus(*drive);
+  }
+  std::vector<double> sizes(copy_count);
+  for (const auto& [name, size_bytes] : free_bytes) sizes.push_back(size_bytes);
+  std::ranges::sort(sizes, std::greater());
+  double max_bytes = std::numeric_limits<double>::infinity();
+  for (uint32_t index = 0; index < copy_count; ++index)
+    max_bytes =
+        std::min(max_bytes, std::accumulate(sizes.begin() + index, sizes.end(), 0.0) / (copy_count - index));
+  return max_bytes;
+}
+
+}  // namespace
+
+uint64_t get_provisionable_bytes(const ClusterState& state, const Drive& drive) {
+  return static_cast<uint64_t>(
+      std::min(static_cast<double>(drive.stored->capacity_bytes()) * state.options.overcommit_ratio, 0x1p62));
+}
+
+PoolCapacity::PoolCapacity(const ClusterState& state) : state_(state), version_(state.capacity_version) {
+  std::set<std::string_view> racks;
+  for (const auto& [name, target] : state.targets) {
+    const double size_bytes = get_target_bytes(state, target);
+    if (size_bytes == 0) continue;
+    target_sizes_.push_back(size_bytes);
+    total_bytes_ += size_bytes;
+    if (target.stored->rack().empty() || racks.insert(target.stored->rack()).second) ++rack_count_;
+  }
+  std::ranges::sort(target_sizes_, std::greater());
+  std::vector<uint64_t> drive_sizes;
+  drive_sizes.reserve(state.placeable_drives.size());
+  for (const auto& [key, drive] : state.placeable_drives)
+    drive_sizes.push_back(get_provisionable_bytes(state, *drive));
+  if (drive_sizes.empty()) return;
+  const auto median = drive_sizes.begin() + (std::ssize(drive_sizes) - 1) / 2;
+  std::ranges::nth_element(drive_sizes, median);
+  group_limit_bytes_ = std::max<uint64_t>(*median / kGroupsPerDrive / kStripeUnitBytes, 1) * kStripeUnitBytes;
+}
+
+double PoolCapacity::get_capacity_fraction(const Target& target) const {
+  return get_target_bytes(state_, target) / total_bytes_;
+}
+
+// If every drive keeps a target's fraction of the pool free, the others can absorb that target. One more
+// group covers the remainder that is too small for a whole replica.
+DestinationFilter PoolCapacity::make_column_filter(uint64_t column_bytes, uint32_t copy_count) const {
+  DestinationFilter filter{.needs_distinct_rack = has_enough_racks(copy_count),
+                           .provisioned_bytes = column_bytes,
+                           .max_provisioned_fraction = state_.options.overcommit_ratio};
+  if (!has_reserve(copy_count)) return filter;
+  // Fewer than `copy_count` large targets need the small ones as mirrors, so their fraction must not close
+  // those. get_pool_surplus_bytes() covers their excess.
+  const double reserve_bytes = target_sizes_[copy_count - 1];
+  const double excess_bytes =
+      std::accumulate(target_sizes_.begin(), target_sizes_.begin() + copy_count, 0.0) -
+      copy_count * reserve_bytes;
+  filter.provisioned_bytes += group_limit_bytes_;
+  filter.max_provisioned_fraction *= 1 - reserve_bytes / (total_bytes_ - excess_bytes);
+  return filter;
+}
+
+double PoolCapacity::get_pool_surplus_bytes(uint32_t copy_count) const {
+  if (!has_reserve(copy_count) || target_sizes_.front() == target_sizes_[copy_count - 1])
+    return std::numeric_limits<double>::infinity();
+  const double remaining_fraction = 1 - target_sizes_.front() / total_bytes_;
+  double surplus_bytes = total_bytes_ - target_sizes_.front();
+  for (const auto& [key, drive] : state_.placeable_drives) {
+    surplus_bytes -= static_cast<double>(drive->provisioned_bytes) +
+                     remaining_fraction * static_cast<double>(group_limit_bytes_);
+  }
+  return std::max(surplus_bytes, 0.0) / copy_count;
+}
+
+Status PoolCapacity::make_no_space_error(uint64_t size_bytes, uint32_t copy_count) const {
+  DestinationFilter filter = make_column_filter(0, copy_count);
+  const double rack_limit_bytes = compute_max_volume_bytes(state_, filter, copy_count);
+  filter.needs_distinct_rack = false;
+  // Whole columns can fail to fit although the sum of the free bytes suffices.
+  const double limit_bytes =
+      std::min({compute_max_volume_bytes(state_, filter, copy_count), get_pool_surplus_bytes(copy_count),
+                static_cast<double>(size_bytes - 1)});
+  return make_error(
+      ErrorCode::kNoSpace,
+      "no space for {} MiB with {} copies: at most {} MiB can be provisioned after the rebuild "
+      "reserve{}; add drives, delete volumes or raise the overcommit ratio (now {})",
+      ((size_bytes - 1) >> 20) + 1, copy_count,
+      static_cast<uint64_t>(std::min(limit_bytes, rack_limit_bytes)) >> 20,
+      rack_limit_bytes + kStripeUnitBytes < limit_bytes ? ", because each copy needs another rack" : "",
+      state_.options.overcommit_ratio);
+}
+
+}  // namespace twinblock::manager

@@ -1,0 +1,152 @@
+#include "manager/placement/rebalance_planner.h"
+
+#include <cmath>
+
+#include "base/quoted_text.h"
+#include "manager/groups/unreadable_blocks.h"
+#include "manager/placement/stripe_positions.h"
+
+namespace twinblock::manager {
+namespace {
+
+// A group of many volumes nearly always has one that exceeds its share of any target.
+constexpr double kMaxConcentratedFraction = 0.1;
+// A move needs a difference in load of this many times its own size.
+constexpr double kMinDifferenceFactor = 1.5;
+
+double count_groups_on(const Volume& volume, const Target& target) {
+  return static_cast<double>(std::ranges::count_if(volume.groups, [&](const Group* group) {
+    return std::ranges::any_of(group->allocations,
+                               [&](const auto& allocation) { return allocation.drive->target == &target; });
+  }));
+}
+
+}  // namespace
+
+std::vector<Group*> list_movable_groups(const Drive& source) {
+  std::vector<Group*> groups;
+  for (const auto& [id, group] : source.groups) {
+    if (group->has_data() && is_allocated_on(*group, source)) groups.push_back(group);
+  }
+  std::ranges::sort(groups, [](const Group* first, const Group* second) {
+    return std::pair(second->used_bytes, first->get_id()) < std::pair(first->used_bytes, second->get_id());
+  });
+  return groups;
+}
+
+bool can_start_move(const ClusterState& state, const Group& group, const Drive& source) {
+  return group.stored->move_source == nullptr && !state.incomplete_groups.contains(group.get_id()) &&
+         group.is_serving() && !holds_last_damaged_copy(group, source);
+}
+
+double get_mean_load(const ClusterState& state) {
+  double total_load = 0;
+  for (const auto& [key, drive] : state.placeable_drives) total_load += key.first;
+  return total_load / static_cast<double>(std::max<size_t>(state.placeable_drives.size(), 1));
+}
+
+RebalancePlanner::RebalancePlanner(const ClusterState& state, Placement& placement, double fill_threshold)
+    : state_(state),
+      placement_(placement),
+      fill_threshold_(fill_threshold),
+      load_tolerance_(kBalanceTolerance * get_mean_load(state)) {}
+
+double RebalancePlanner::get_load(const Drive& drive, uint64_t size_bytes) const {
+  return static_cast<double>(size_bytes) / static_cast<double>(get_provisionable_bytes(state_, drive));
+}
+
+bool RebalancePlanner::improves_balance(const Drive& source, const Drive& destination,
+                                        uint64_t size_bytes) const {
+  const double moved_load = std::max(get_load(source, size_bytes), get_load(destination, size_bytes));
+  return source.load_key->first - destination.load_key->first >
+         std::max(kMinDifferenceFactor * moved_load, load_tolerance_);
+}
+
+std::optional<double> RebalancePlanner::compute_move_cost(const Group& group, const Drive& source,
+                                                          const Drive& destination) const {
+  const double capacity_fraction = placement_.get_capacity().get_capacity_fraction(*destination.target);
+  const std::vector<const Volume*> volumes = sample_volumes(group);
+  const double weight = 1 / static_cast<double>(volumes.size());
+  double concentrated_fraction = 0;
+  double cost = 0;
+  for (const Volume* volume : volumes) {
+    if (volume->groups.size() > kMaxSpreadGroupCount) continue;
+    const auto group_count = static_cast<double>(volume->groups.size());
+    const double share = std::ceil(group_count * group.get_copy_count() * capacity_fraction);
+    const double destination_count = count_groups_on(*volume, *destination.target);
+    const double source_count = count_groups_on(*volume, *source.target);
+    if (destination_count > share && destination_count >= source_count) concentrated_fraction += weight;
+    cost += weight * (destination_count + 1 - source_count) / group_count;
+  }
+  if (concentrated_fraction > kMaxConcentratedFraction) return std::nullopt;
+  return cost + concentrated_fraction / kMaxConcentratedFraction;
+}
+
+std::optional<BalanceMove> RebalancePlanner::choose_move(const Drive& source) const {
+  const double max_difference = source.load_key->first - state_.placeable_drives.begin()->first.first;
+  std::optional<BalanceMove> best_move;
+  std::pair<bool, double> best_rank;
+  for (Group* group : list_movable_groups(source)) {
+    const uint32_t copy_count = group->get_active().copy_count();
+    const bool shares_rack =
+        shares_rack_with_mirror(*group, source) && placement_.has_enough_racks(copy_count);
+    const double min_difference = kMinDifferenceFactor * get_load(source, group->provisioned_bytes);
+    if (!shares_rack && max_difference <= std::max(min_difference, load_tolerance_)) continue;
+    BalanceMove move{.groups = list_inseparable_groups(state_, *group)};
+    if (!std::ranges::all_of(move.groups,
+                             [&](const Group* member) { return can_start_move(state_, *member, source); }))
+      continue;
+    DestinationFilter filter = placement_.make_move_filter(*group, source);
+    for (const Group* member : std::span(move.groups).subspan(1)) {
+      filter.provisioned_bytes += member->provisioned_bytes;
+      filter.used_bytes += member->used_bytes;
+    }
+    if (shares_rack) {
+      // A small rack would otherwise fill up, and leave no reserve for a rebuild or drain.
+      filter.max_provisioned_fraction =
+          placement_.get_capacity().make_column_filter(0, copy_count).max_provisioned_fraction;
+    } else {
+      filter.max_used_fraction = fill_threshold_;
+      filter.condition = [&](const Drive& drive) {
+        return improves_balance(source, drive, filter.provisioned_bytes);
+      };
+    }
+    move.destination = placement_.choose_copy_destination(*group, filter);
+    const auto accepts_destination = [&](const Group* member) {
+      return placement_.make_move_filter(*member, source).accepts_drive(*move.destination, state_.get_time());
+    };
+    if (move.destination == nullptr || !std::ranges::all_of(move.groups, accepts_destination)) continue;
+    if (shares_rack) return move;
+    const std::optional<double> cost = compute_move_cost(*group, source, *move.destination);
+    if (!cost) continue;
+    const std::pair rank(move.destination->incoming_copy_count >= kMaxMovesPerDrive,
+                         *cost + placement_.get_locality_penalty(*group, filter, *move.destination));
+    if (best_move && rank >= best_rank) continue;
+    best_move = std::move(move);
+    best_rank = rank;
+  }
+  return best_move;
+}
+
+std::string RebalancePlanner::find_obstacle() const {
+  const auto target_count = static_cast<int>(placement_.get_capacity().get_target_count());
+  for (const auto& [key, source] : state_.placeable_drives) {
+    for (const auto& [uuid, destination] : source->target->drives) {
+      if (!destination->load_key || destination->provisioned_bytes != 0) continue;
+      for (const Group* group : list_movable_groups(*source)) {
+        if (group->get_copy_count() < target_count ||
+            !improves_balance(
+                *source, *destination,
+                std::max(group->provisioned_bytes, placement_.get_capacity().get_group_limit_bytes())))
+          continue;
+        return fmt::format(
+            "drive {} of {} stays empty: a replica moves only to another target, and all {} targets have a "
+            "copy; new volumes will use the drive, or add a target and repeat the rebalance",
+            quote_text(destination->stored->path()), source->target->get_name(), target_count);
+      }
+    }
+  }
+  return {};
+}
+
+}  // namespace twinblock::manager

@@ -1,0 +1,47 @@
+// Chooses the moves of a rebalance, and changes nothing. ReplicaMover starts them.
+#pragma once
+
+#include "manager/groups/placement.h"
+
+namespace twinblock::manager {
+
+constexpr uint32_t kMaxMovesPerDrive = 2;
+// Rebalancing leaves differences below this fraction of the mean load.
+constexpr double kBalanceTolerance = 0.05;
+
+struct BalanceMove {
+  std::vector<Group*> groups;  // See list_inseparable_groups().
+  Drive* destination = nullptr;
+};
+
+// The groups with data on `source`. Largest first, because small groups fit in the space that remains.
+std::vector<Group*> list_movable_groups(const Drive& source);
+bool can_start_move(const ClusterState& state, const Group& group, const Drive& source);
+// Of the provisioned fractions of the placeable drives.
+double get_mean_load(const ClusterState& state);
+
+class RebalancePlanner {
+ public:
+  // No move takes a drive above the used fraction `fill_threshold`, unless it separates two racks.
+  RebalancePlanner(const ClusterState& state, Placement& placement, double fill_threshold);
+
+  // Of the moves from `source` that improve the balance, the one that concentrates volumes least. Each lowers
+  // the sum of the squared loads or the number of shared racks, so a rebalance ends.
+  std::optional<BalanceMove> choose_move(const Drive& source) const;
+  // Describes an imbalance that no move can correct. Empty if there is none.
+  std::string find_obstacle() const;
+
+ private:
+  double get_load(const Drive& drive, uint64_t size_bytes) const;
+  bool improves_balance(const Drive& source, const Drive& destination, uint64_t size_bytes) const;
+  // Empty if the move would give the destination far more than its share of the group's volumes.
+  std::optional<double> compute_move_cost(const Group& group, const Drive& source,
+                                          const Drive& destination) const;
+
+  const ClusterState& state_;
+  Placement& placement_;
+  double fill_threshold_;
+  double load_tolerance_;
+};
+
+}  // namespace twinblock::manager
