@@ -7,6 +7,9 @@
 
 namespace twinblock::store {
 
+// The work that write_checkpoint() will count, if its stream is as long as the previous one.
+Duration estimate_stream_work(const StoreState& state, const BlockMap::Snapshot& snapshot);
+
 // Returns the slots of the new checkpoint, each page before its copy. The unsettled runs, the obsolete
 // versions and the records are saved as they are at the time, not as they were at the snapshot: replaying the
 // log over them gives the same result, provided that the log is durable up to this point before the

@@ -1,18 +1,23 @@
 #include "store/map/map_page.h"
 
+#include <cstring>
+
 #include "base/checksum.h"
 
 namespace twinblock::store {
 
 Buffer encode_map_page(std::span<const HashedEntry> extents, Leaf& leaf) {
   TWINBLOCK_CHECK(extents.size() <= kHashedEntriesPerPage);
-  Buffer bytes;
-  bytes.reserve(kBlockSize);
-  for (const MapEntry& extent : extents) bytes.append(get_object_bytes(extent));
-  leaf.checksum = compute_crc32c(bytes);
-  for (const HashedEntry& extent : extents) bytes.append(get_object_bytes(extent.hash));
-  const ByteSpan hashes = ByteSpan(bytes).last(extents.size() * sizeof(uint32_t));
-  bytes.append(get_object_bytes(compute_crc32c(hashes, leaf.checksum)));
+  Buffer bytes(extents.size() * (sizeof(MapEntry) + sizeof(uint32_t)) + sizeof(uint32_t));
+  const MutableByteSpan entries = MutableByteSpan(bytes).first(extents.size() * sizeof(MapEntry));
+  const MutableByteSpan hashes =
+      MutableByteSpan(bytes).subspan(entries.size(), extents.size() * sizeof(uint32_t));
+  for (size_t index = 0; index < extents.size(); ++index) {
+    std::memcpy(entries.data() + index * sizeof(MapEntry), &extents[index], sizeof(MapEntry));
+    std::memcpy(hashes.data() + index * sizeof(uint32_t), &extents[index].hash, sizeof(uint32_t));
+  }
+  leaf.checksum = compute_crc32c(entries);
+  std::ranges::copy(get_object_bytes(compute_crc32c(hashes, leaf.checksum)), bytes.end() - sizeof(uint32_t));
   return bytes;
 }
 
