@@ -11,7 +11,7 @@ class Checkpointer {
 
   // With `is_space_short`, evacuates as much as fits. Returns whether it freed more space than it used.
   // A failure is recorded in the drive. Precondition: the invariant of the space budget holds.
-  Task<bool> write_next_checkpoint(bool is_space_short);
+  Task<bool> write_next_checkpoint(bool is_space_short, uint64_t max_deferred_count = 0);
 
   bool is_throttling() const { return pacer_.is_throttling(); }
   bool is_behind() const { return pacer_.is_behind(); }

@@ -73,6 +73,8 @@ class SpaceBudget {
   uint64_t get_tail_slack_bytes() const;
   // The same as the tail limit for the number of writes in the tail, which bounds the memory of the overlays.
   uint64_t get_write_count_limit() const;
+  // How many extents a checkpoint may leave unmerged. Each takes memory, and keeps the slot that it replaces.
+  uint64_t get_deferred_extent_limit() const;
 
   // Slots that the running checkpoint still needs for evacuated blocks.
   uint64_t reserved_slot_count = 0;

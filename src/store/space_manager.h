@@ -25,6 +25,9 @@ class SpaceManager {
   // Waits for a checkpoint that includes all entries so far.
   Task<Status> wait_for_checkpoint();
   void request_checkpoint();
+  // Merges all extents so far into map pages, which makes the used space exact. Returns false if `is_done`
+  // becomes true before that, because each merged segment may lower the used space.
+  Task<bool> wait_for_full_merge(std::function<bool()> is_done);
   // For state that only a checkpoint stores. Such checkpoints take at most a tenth of the time.
   void request_deferred_checkpoint();
   // Changes when a checkpoint starts. Empty while one is running.
@@ -47,7 +50,9 @@ class SpaceManager {
   bool may_use_checkpoint_reserve(const SpaceRequest& request) const;
   bool should_await_repairs(const SpaceRequest& request, TimePoint start_time);
   bool is_tail_above(uint64_t limit_factor, uint64_t slack_bytes = 0) const;
+  bool is_idle_merge_due() const;
   bool is_idle_checkpoint_due() const;
+  void request_full_merge();
   void update_limits();
   void run_periodic_work();
   Task<> write_checkpoints();
@@ -68,6 +73,7 @@ class SpaceManager {
   // Consecutive checkpoints that tried to free space and freed nothing.
   uint64_t ineffective_checkpoint_count_ = 0;
   bool is_checkpoint_requested_ = false;
+  bool is_full_merge_requested_ = false;
   bool has_deferred_checkpoint_ = false;
   bool is_space_short_ = false;
   // By the last checkpoint, on a sparse file. Only the next one can evacuate the zones that held them.
@@ -81,6 +87,7 @@ class SpaceManager {
   int idle_period_count_ = 0;
   std::array<Semaphore, 3> admission_permits_;  // By SpaceClass.
   Semaphore version_permit_;
+  Semaphore merge_permit_{state_.environment, 1};
   WaitQueue settles_;
   WaitQueue checkpoint_requests_;
   WaitQueue backing_requests_;

@@ -17,6 +17,10 @@ struct AdmissionFacts {
   bool is_extent_count_exact = false;
 };
 
+constexpr bool has_all_capacity(const AdmissionFacts& facts) {
+  return facts.has_capacity && facts.has_discard_capacity;
+}
+
 // The steps that a write takes at most once.
 struct AdmissionProgress {
   bool are_overwrites_known = false;

@@ -57,10 +57,9 @@ struct MapState {
     const Segment* segment = map.find_segment(range.segment);
     for (uint32_t block = range.first_block; block < range.get_end_block();) {
       if (segment == nullptr) return false;
-      auto cursor = segment->active.extents.find(block);
-      if (!cursor.starts_before(block + 1)) cursor = segment->frozen.extents.find(block);
-      if (!cursor.starts_before(block + 1)) return false;
-      block = cursor->get_end_block();
+      const HashedEntry* extent = segment->find_unmerged_extent(block);
+      if (extent == nullptr) return false;
+      block = extent->get_end_block();
     }
     return true;
   }

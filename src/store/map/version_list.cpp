@@ -37,7 +37,7 @@ void VersionList::insert(const ReplacedVersion& version, VersionCounts& counts) 
   counts.block_count += version.needs_space();
 }
 
-bool VersionList::try_insert_merged(const HashedEntry& extent, VersionCounts& counts) {
+bool VersionList::try_insert_merged(HashedEntry extent, VersionCounts& counts) {
   const uint32_t block = extent.get_first_block();
   erase_versions(edit_versions(block, block + 1), counts,
                  [](const ReplacedVersion& version) { return version.state == VersionState::kReserved; });
@@ -45,7 +45,9 @@ bool VersionList::try_insert_merged(const HashedEntry& extent, VersionCounts& co
     return !extent.has_data() && version.is_readable() && version.extent.version == extent.version;
   };
   if (is_obsolete(extent) || std::ranges::any_of(find_versions(block, block + 1), is_same_zero)) return false;
-  insert({extent, VersionState::kReferenced, is_lowest(extent)}, counts);
+  const bool is_settled = (extent.flags & kRunUnsettled) == 0 && is_lowest(extent);
+  extent.flags &= ~kRunUnsettled;
+  insert({extent, VersionState::kReferenced, is_settled}, counts);
   return true;
 }
 

@@ -2,8 +2,8 @@
 //
 // An unsettled write may be dropped, so its block keeps every version from the last settled one on. The map
 // has the newest version, and this list has the others. A version enters the list when it leaves the active
-// overlay or its map page. It becomes obsolete with a settle of a higher version or with a settled write or a
-// lost mark.
+// overlay, the deferred extents or its map page. It becomes obsolete with a settle of a higher version or
+// with a settled write or a lost mark.
 //
 // Zone references change only while a checkpoint is built. An obsolete version that has a reference therefore
 // stays in the list, and in each checkpoint, until a merge removes both.
@@ -54,8 +54,8 @@ class VersionList {
   bool is_lowest(const MapEntry& extent) const;
 
   void insert(const ReplacedVersion& version, VersionCounts& counts);
-  // For an extent that a merge has removed from its map page. Returns false if it is obsolete.
-  bool try_insert_merged(const HashedEntry& extent, VersionCounts& counts);
+  // See BlockMap::try_list_merged_version().
+  bool try_insert_merged(HashedEntry extent, VersionCounts& counts);
   // Makes the versions of the range below `settled_version` obsolete. Returns whether there was one.
   bool release_versions(uint32_t first_block, uint32_t end_block, Version settled_version,
                         VersionCounts& counts);

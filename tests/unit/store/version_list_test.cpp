@@ -10,8 +10,9 @@ using Versions = std::vector<uint64_t>;
 
 class VersionHarness : public StoreHarness {
  public:
-  explicit VersionHarness(uint32_t alignment_bytes = kSectorSize, uint64_t seed = 1)
-      : StoreHarness(8 << 20, {}, alignment_bytes, seed) {}
+  explicit VersionHarness(uint32_t alignment_bytes = kSectorSize, uint64_t seed = 1,
+                          uint64_t size_bytes = 8 << 20, uint64_t log_size_bytes = 0)
+      : StoreHarness(size_bytes, {.log_size_bytes = log_size_bytes}, alignment_bytes, seed) {}
 
   void settle(uint32_t first_block, uint32_t block_count, uint64_t version) {
     const BlockRun run{first_block, block_count, {version, 0}};
@@ -145,9 +146,11 @@ class VersionScenario : public VersionHarness {
  public:
   using VersionHarness::VersionHarness;
 
-  void run() {
+  void run(uint32_t fill_percent) {
     const uint32_t block_count = fill_drive();
-    expected_.assign(block_count, {1});
+    const uint32_t kept_count = block_count * fill_percent / 100;
+    if (kept_count < block_count) write({kept_count, block_count - kept_count, 2, kRunZero});
+    expected_.assign(kept_count, {1});
     disk->faults.latency = 30us;
     for (uint64_t version = 2; version < 1500; ++version) {
       write_randomly(version);
@@ -222,8 +225,13 @@ TEST(VersionListProperty, FullDriveKeepsEachUnsettledVersionThroughPowerLosses) 
   set_default_property_parameters();
   EXPECT_TRUE(rc::check([] {
     const uint64_t seed = *rc::gen::noShrink(rc::gen::resize(100, rc::gen::arbitrary<uint64_t>()));
-    VersionScenario(*rc::gen::element(512U, 4096U), seed).run();
+    VersionScenario(*rc::gen::element(512U, 4096U), seed).run(100);
   }));
+}
+
+TEST(VersionListProperty, DeferredExtentsKeepEachUnsettledVersionThroughPowerLosses) {
+  set_default_property_parameters();
+  EXPECT_TRUE(rc::check([](uint64_t seed) { VersionScenario(4096, seed, 24 << 20, 256 << 10).run(50); }));
 }
 
 }  // namespace
