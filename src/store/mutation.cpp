@@ -8,7 +8,9 @@ namespace {
 
 LogEntry make_first_entry(const Mutation& mutation) {
   LogEntry entry{mutation.segment, mutation.extent};
-  entry.extent.entry_kind = to_integer(mutation.kind);
+  const EntryKind joined_kind =
+      mutation.kind == EntryKind::kWrite ? EntryKind::kJoinedWrite : EntryKind::kJoinedFinalWrite;
+  entry.extent.entry_kind = to_integer(mutation.is_joined ? joined_kind : mutation.kind);
   if (is_record_change(mutation.kind))
     entry.extent.version = {mutation.record.key.size(), mutation.record.value.value_or("").size()};
   return entry;
@@ -29,6 +31,8 @@ bool is_valid_mutation(const Geometry& geometry, const Mutation& mutation) {
   switch (mutation.kind) {
     case EntryKind::kWrite:
     case EntryKind::kFinalWrite:
+    case EntryKind::kJoinedWrite:
+    case EntryKind::kJoinedFinalWrite:
     case EntryKind::kSettle:
       return mutation.extent.is_valid(geometry);
     case EntryKind::kAddTornBlock:
@@ -47,6 +51,31 @@ bool is_valid_mutation(const Geometry& geometry, const Mutation& mutation) {
 
 uint64_t Mutation::count_entries() const {
   return is_record_change(kind) ? get_entry_length(make_first_entry(*this)) : 1;
+}
+
+void WriteBatch::add_write(Mutation write) {
+  TWINBLOCK_CHECK(is_write(write.kind));
+  const uint32_t first_block = write.extent.get_first_block();
+  const uint32_t end_block = write.extent.get_end_block();
+  const uint32_t page_block = first_block - first_block % kJoinedBlockCount;
+  const uint32_t next_page_block = page_block + kJoinedBlockCount;
+  write.is_joined = !mutations_.empty() && mutations_.back().extent.get_end_block() > page_block;
+  chain_length_ = write.is_joined ? chain_length_ + 1 : 1;
+  if (chain_length_ > kJoinedBlockCount && end_block > next_page_block) {
+    Mutation& prefix = mutations_.emplace_back(write);
+    prefix.kind = EntryKind::kWrite;
+    prefix.extent = write.extent.get_slice(first_block, next_page_block);
+    write.extent = write.extent.get_slice(next_page_block, end_block);
+    write.is_joined = false;
+    chain_length_ = 1;
+  }
+  mutations_.push_back(write);
+}
+
+std::span<Mutation> take_chain(std::span<Mutation>& mutations) {
+  size_t length = 1;
+  while (length < mutations.size() && mutations[length].is_joined) ++length;
+  return std::exchange(mutations, mutations.subspan(length)).first(length);
 }
 
 void encode_mutation(const Mutation& mutation, std::vector<LogEntry>& entries) {
@@ -71,6 +100,10 @@ std::optional<std::vector<Mutation>> decode_mutations(const Geometry& geometry,
     if (length > entries.size()) return std::nullopt;
     if (is_hash_entry(entry)) continue;
     Mutation mutation{.kind = entry.get_kind(), .segment = entry.segment, .extent = {entry.extent}};
+    mutation.is_joined =
+        mutation.kind == EntryKind::kJoinedWrite || mutation.kind == EntryKind::kJoinedFinalWrite;
+    if (mutation.is_joined)
+      mutation.kind = mutation.kind == EntryKind::kJoinedWrite ? EntryKind::kWrite : EntryKind::kFinalWrite;
     if (mutation.writes_data()) mutation.extent = *data_extent++;
     if (is_record_change(mutation.kind)) {
       const std::optional<RecordChange> change = decode_record_change(entries.first(length));
@@ -87,9 +120,11 @@ bool apply_mutation(BlockMap& map, const Mutation& mutation, TimePoint time) {
   const SegmentId& segment_id = mutation.segment;
   switch (mutation.kind) {
     case EntryKind::kFinalWrite:
+    case EntryKind::kJoinedFinalWrite:
       map.get_received_versions().add_version(segment_id.group_id, mutation.extent.version, time);
       [[fallthrough]];
     case EntryKind::kWrite:
+    case EntryKind::kJoinedWrite:
       map.apply_write(map.get_or_create_segment(segment_id), mutation.extent, time, mutation.is_overwrite);
       break;
     case EntryKind::kSettle: {

@@ -12,6 +12,9 @@ namespace twinblock::store {
 
 class BlockMap;
 
+// What one batch changes in an aligned page of this many blocks is kept, dropped or torn together.
+constexpr uint32_t kJoinedBlockCount = 4;
+
 struct RecordChange {
   std::string_view key;
   std::optional<std::string_view> value;  // Empty if the key is erased.
@@ -20,6 +23,7 @@ struct RecordChange {
 // Owns none of the bytes that it refers to.
 struct Mutation {
   EntryKind kind = EntryKind::kWrite;
+  bool is_joined = false;     // To the previous mutation, whose record it shares.
   bool is_overwrite = false;  // Not logged. See BlockMap::apply_write().
   SegmentId segment;
   HashedEntry extent;  // Appending sets the sector and the hash of the data.
@@ -50,8 +54,27 @@ struct Mutation {
   uint64_t count_entries() const;
 };
 
-// Mutations that take effect without a suspension between them.
-using WriteBatch = boost::container::small_vector<Mutation, 2>;
+// Writes to one segment, in block order, that take effect without a suspension between them.
+class WriteBatch {
+ public:
+  // A run without data can join two pages. Splitting it ends a chain before it exceeds this length.
+  static constexpr size_t kMaxChainLength = 2 * kJoinedBlockCount;
+
+  // With the mutations that splitting adds.
+  static constexpr uint64_t get_entry_count_bound(uint64_t write_count) {
+    return write_count + write_count / kJoinedBlockCount;
+  }
+
+  void add_write(Mutation write);
+  std::span<Mutation> get_mutations() { return {mutations_.data(), mutations_.size()}; }
+
+ private:
+  boost::container::small_vector<Mutation, 2> mutations_;
+  size_t chain_length_ = 0;
+};
+
+// Removes the first mutation and those that are joined to it.
+std::span<Mutation> take_chain(std::span<Mutation>& mutations);
 
 void encode_mutation(const Mutation& mutation, std::vector<LogEntry>& entries);
 // For all entries of one record or zone summary. Empty if one is invalid.

@@ -4,22 +4,26 @@ namespace twinblock::store {
 
 void MutationWriter::append_batch(std::span<Mutation> batch) {
   const TimePoint time = state_.environment.get_time();
-  for (Mutation& mutation : batch) {
-    Segment* segment =
-        is_write(mutation.kind) ? &state_.map.get_or_create_segment(mutation.segment) : nullptr;
-    if (segment != nullptr && mutation.extent.has_data()) {
+  while (!batch.empty()) {
+    const std::span<Mutation> chain = take_chain(batch);
+    const Mutation& first = chain.front();
+    Segment* segment = is_write(first.kind) ? &state_.map.get_or_create_segment(first.segment) : nullptr;
+    if (segment != nullptr) {
       // The copy of the block hides these cache misses.
-      segment->active.extents.prefetch(mutation.extent.get_first_block());
-      segment->unsettled.prefetch(mutation.extent.get_first_block());
-      ++state_.counters.written_block_count;
+      segment->active.extents.prefetch(first.extent.get_first_block());
+      segment->unsettled.prefetch(first.extent.get_first_block());
     }
-    state_.log.append(mutation);
-    apply_mutation(state_.map, mutation, time);
+    state_.log.append(chain);
+    for (const Mutation& mutation : chain) {
+      apply_mutation(state_.map, mutation, time);
+      state_.counters.written_block_count += mutation.data.size() / kBlockSize;
+    }
     if (segment != nullptr) {
       segment->last_record_sequence = state_.log.get_appended_sequence();
-      if (state_.map.get_torn_blocks().has_hidden_blocks()) [[unlikely]]
-        roll_back_hidden_torn_blocks(mutation);
-    } else if (!is_record_change(mutation.kind) && mutation.kind != EntryKind::kClearReceivedVersions) {
+      if (state_.map.get_torn_blocks().has_hidden_blocks()) [[unlikely]] {
+        for (const Mutation& write : chain) roll_back_hidden_torn_blocks(write);
+      }
+    } else if (!is_record_change(first.kind) && first.kind != EntryKind::kClearReceivedVersions) {
       state_.read_barrier_sequence = state_.log.get_appended_sequence();
     }
   }
