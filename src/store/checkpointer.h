@@ -25,6 +25,9 @@ class Checkpointer {
   Task<std::vector<Candidate>> list_candidates();
   // Marks the log zones with the fewest live blocks, and returns an upper bound of the blocks to move.
   Task<uint64_t> select_zones_to_evacuate(bool is_space_short);
+  // The same for slot zones, after `selected_count` blocks. Each of `retained_count` zones needs one in
+  // exchange.
+  Task<uint64_t> select_slot_zones(bool is_space_short, uint32_t retained_count, uint64_t selected_count);
   Task<Status> write_superblocks(const LogPosition& log_start, std::span<const Sector> checkpoint_sectors);
   Task<uint64_t> release_freed_space();
 

@@ -1,14 +1,12 @@
 #include "store/log_reader.h"
 
 #include "base/simulation_hooks.h"
-#include "store/block_hashes.h"
 #include "store/log_watermark.h"
 #include "store/partial_read.h"
+#include "store/record_data.h"
 
 namespace twinblock::store {
 namespace {
-
-constexpr uint32_t kMaxRereadCount = 4;
 
 // `bytes` start with the record, and the copy of its header and entries that is decoded is at
 // `header_offset`.
@@ -77,25 +75,19 @@ class LogReader {
     }
     if (!last) co_return end;
     if (!last->is_summary && find_torn_record(last->header.record_sequence) == nullptr) {
-      Buffer record_bytes(last_record_bytes_.size() + kBlockSize);  // A smaller Buffer is not aligned.
-      record_bytes.clear();
-      record_bytes.append(last_record_bytes_);
-      for (uint32_t count = 0;
-           count < kMaxRereadCount && find_damaged_blocks(*last, record_bytes) != SlotBitmap{}; ++count) {
-        TWINBLOCK_CO_RETURN_IF_ERROR(large_area_error_);
-        co_await reread_damaged_blocks(*last, record_bytes);
-      }
-      if (is_above_watermark(last->header.record_sequence) &&
-          find_damaged_blocks(*last, record_bytes) != SlotBitmap{}) {
+      const RecordData data = co_await read_record_data(drive_, geometry_, last->entries);
+      if (data.damaged_blocks != SlotBitmap{}) TWINBLOCK_CO_RETURN_IF_ERROR(large_area_error_);
+      if (is_above_watermark(last->header.record_sequence) && data.damaged_blocks != SlotBitmap{}) {
         mark_coverage("store_interrupted_record");
         end.position = last_position;
         if (last->header.has_copy != 0)
           end.stale_copy_offsets = {get_offset(*last) + get_copy_offset(geometry_, last->header)};
         co_return end;
       }
-      TWINBLOCK_CO_RETURN_IF_ERROR(co_await rewrite_record(*last, record_bytes));
+      TWINBLOCK_CO_RETURN_IF_ERROR(co_await rewrite_intact_blocks(drive_, data));
+      TWINBLOCK_CO_RETURN_IF_ERROR(co_await rewrite_entries(*last));
       // Without an unused element, the blocks replace their previous content and count as damaged (R4).
-      if (find_torn_record(0) != nullptr) last->torn_blocks = find_damaged_blocks(*last, record_bytes);
+      if (find_torn_record(0) != nullptr) last->torn_blocks = data.damaged_blocks;
       if (last->torn_blocks != SlotBitmap{})
         end.torn_record = {last->header.record_sequence, last->torn_blocks};
     }
@@ -142,8 +134,6 @@ class LogReader {
   Task<Status> load_zone(uint32_t zone) {
     if (zone == loaded_zone_) co_return Status();
     loaded_zone_ = zone;
-    // Reading the last record again could give other bytes than those that were verified.
-    if (std::exchange(is_last_record_in_loaded_zone_, false)) std::swap(zone_bytes_, previous_zone_bytes_);
     zone_bytes_.resize(geometry_.zone_size_bytes);
     auto offsets = co_await read_intact_sectors(drive_, geometry_.get_zone_offset(zone), zone_bytes_);
     if (offsets.is_ok()) unreadable_offsets_ = std::move(*offsets);
@@ -200,8 +190,6 @@ class LogReader {
       record->is_degraded =
           is_copy || (record->header.has_copy != 0 &&
                       !decode_loaded_record(offset_bytes, get_copy_offset(geometry_, record->header)));
-      last_record_bytes_ = ByteSpan(zone_bytes_).subspan(offset_bytes, record->size_bytes);
-      is_last_record_in_loaded_zone_ = true;
       co_return std::move(record);
     }
     co_return std::optional<LogRecord>();
@@ -259,49 +247,21 @@ class LogReader {
     co_return may_have_record && !is_above_watermark(position.record_sequence);
   }
 
-  // It may be readable from a cache without being durable. Writing the same bytes cannot tear it, but writing
-  // a damaged block would make a transient fault permanent.
-  Task<Status> rewrite_record(const LogRecord& last, Buffer& record_bytes) {
+  // They may be readable from a cache without being durable. Writing the same bytes cannot tear them.
+  Task<Status> rewrite_entries(const LogRecord& last) {
     const RecordHeader& header = last.header;
-    record_bytes.resize(header.head_size_bytes + header.data_block_count * kBlockSize);
-    encode_record(geometry_, header, last.entries, record_bytes);
-    const SlotBitmap damaged_blocks = find_damaged_blocks(last, record_bytes);
-    for (size_t index = 0, start = 0; index <= header.data_block_count; ++index) {
-      const bool is_end = index == header.data_block_count;
-      if (!is_end && !is_slot_set(damaged_blocks, index)) continue;
-      const size_t end = is_end ? record_bytes.size() : header.head_size_bytes + index * kBlockSize;
-      const ByteSpan bytes = ByteSpan(record_bytes).subspan(start, end - start);
-      if (!bytes.empty())
-        TWINBLOCK_CO_RETURN_IF_ERROR(co_await drive_.write_durably(get_offset(last) + start, bytes));
-      start = end + kBlockSize;
-    }
-    co_return Status();
-  }
-
-  Task<> reread_damaged_blocks(const LogRecord& last, Buffer& record_bytes) {
-    const SlotBitmap damaged_blocks = find_damaged_blocks(last, record_bytes);
-    Buffer block(kBlockSize);
-    for (uint32_t index = 0; index < last.header.data_block_count; ++index) {
-      if (!is_slot_set(damaged_blocks, index)) continue;
-      const uint64_t offset_bytes = last.header.head_size_bytes + uint64_t{index} * kBlockSize;
-      if ((co_await drive_.read_uncached(get_offset(last) + offset_bytes, block)).is_ok())
-        std::ranges::copy(block, record_bytes.begin() + offset_bytes);
-    }
+    const size_t data_end = header.head_size_bytes + header.data_block_count * kBlockSize;
+    Buffer bytes(last.size_bytes + kBlockSize);  // A smaller Buffer is not aligned.
+    bytes.resize(data_end);
+    encode_record(geometry_, header, last.entries, bytes);
+    TWINBLOCK_CO_RETURN_IF_ERROR(
+        co_await drive_.write_durably(get_offset(last), ByteSpan(bytes).first(header.head_size_bytes)));
+    if (data_end == bytes.size()) co_return Status();
+    co_return co_await drive_.write_durably(get_offset(last) + data_end, ByteSpan(bytes).subspan(data_end));
   }
 
   uint64_t get_offset(const LogRecord& record) const {
     return geometry_.get_zone_offset(record.zone) + record.offset_bytes;
-  }
-
-  static SlotBitmap find_damaged_blocks(const LogRecord& last, ByteSpan record_bytes) {
-    const ByteSpan data = record_bytes.subspan(last.header.head_size_bytes);
-    const std::vector<HashedEntry> extents = list_data_extents(last.entries);
-    SlotBitmap damaged_blocks{};
-    for (size_t index = 0; index < std::min<size_t>(extents.size(), last.header.data_block_count); ++index) {
-      if (!is_block_intact(data.subspan(index * kBlockSize, kBlockSize), extents[index]))
-        set_slot(damaged_blocks, index);
-    }
-    return damaged_blocks;
   }
 
   // Whether the loaded zone may have that record at `offset_bytes`. Corruption can change any of its fields,
@@ -324,9 +284,6 @@ class LogReader {
   std::vector<size_t> unreadable_offsets_;
   // Such an area can hide several records, so the end of the log must be intact.
   Status large_area_error_;
-  Buffer previous_zone_bytes_;
-  ByteSpan last_record_bytes_;  // In one of the two buffers.
-  bool is_last_record_in_loaded_zone_ = false;
 };
 
 }  // namespace

@@ -37,6 +37,8 @@ bool is_valid_mutation(const Geometry& geometry, const Mutation& mutation) {
       return mutation.extent.is_valid(geometry);
     case EntryKind::kAddTornBlock:
       return mutation.extent.is_valid(geometry) && mutation.extent.to_run().block_count == 1;
+    case EntryKind::kWriteZone:
+      return geometry.is_valid_zone(mutation.extent.payload);
     case EntryKind::kRollBackTornBlock:
     case EntryKind::kClearReceivedVersions:
     case EntryKind::kDeleteSegment:
@@ -147,6 +149,8 @@ bool apply_mutation(BlockMap& map, const Mutation& mutation, TimePoint time) {
     case EntryKind::kPutRecord:
     case EntryKind::kEraseRecord:
       map.apply_record(std::string(mutation.record.key), std::optional<std::string>(mutation.record.value));
+      break;
+    case EntryKind::kWriteZone:
       break;
   }
   return true;

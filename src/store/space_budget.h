@@ -64,6 +64,8 @@ class SpaceBudget {
   uint64_t get_log_free_bytes() const;
   // How many blocks more blocks the running checkpoint can move into slots.
   uint64_t get_evacuation_limit() const;
+  // That takes its holes, and a slot for each of its blocks.
+  bool can_evacuate_slot_zone() const;
   // How many blocks of garbage the log zones may hold after a checkpoint.
   uint64_t get_garbage_limit(uint64_t live_log_block_count, bool is_preallocated) const;
   // The size of the log tail at which a checkpoint starts. At twice that, writes wait for it.

@@ -11,6 +11,9 @@ namespace twinblock::store {
 constexpr uint32_t kMaxReadRetryCount = 4;
 constexpr Duration kMaxReadRetryTime = 100ms;
 
+// On a drive with a volatile cache each durable write needs a flush, so more than these share one sync.
+constexpr size_t kMaxDurableWriteCount = 4;
+
 constexpr uint32_t kProbeCount = 8;
 constexpr uint32_t kMinReadableProbeCount = 2;
 // One bad area must not cover the probes of a nearly empty store.
@@ -130,6 +133,23 @@ Task<Status> StoreDrive::write_durably(uint64_t offset_bytes, ByteSpan data) {
   const OutstandingIo io(*this);
   counters_.written_bytes += data.size();
   co_return record_result(co_await drive_.write_durably(offset_bytes, data));
+}
+
+Task<> StoreDrive::write_part_durably(DriveWrite write) {
+  std::ignore = co_await write_durably(write.offset_bytes, write.data);
+}
+
+Task<Status> StoreDrive::write_durably(std::span<const DriveWrite> writes) {
+  TWINBLOCK_CHECK(!writes.empty());
+  if (writes.size() > kMaxDurableWriteCount && !is_inline()) {
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await write(writes));
+    co_return co_await sync();
+  }
+  TaskScope tasks(environment_);
+  for (const DriveWrite& part : writes.first(writes.size() - 1)) tasks.spawn(write_part_durably(part));
+  std::ignore = co_await write_durably(writes.back().offset_bytes, writes.back().data);
+  if (!tasks.is_empty()) co_await tasks.wait_for_all();
+  co_return failure_;
 }
 
 Task<Status> StoreDrive::write(std::span<const DriveWrite> writes) {

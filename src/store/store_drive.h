@@ -52,6 +52,8 @@ class StoreDrive {
   Task<Buffer> reread_block(Sector sector, std::function<bool(ByteSpan)> is_intact);
   Task<Buffer> reread_block(const HashedEntry& extent);
   Task<Status> write_durably(uint64_t offset_bytes, ByteSpan data);
+  // In parallel.
+  Task<Status> write_durably(std::span<const DriveWrite> writes);
   Task<Status> write(std::span<const DriveWrite> writes);
   Task<Status> sync();
   // Errors of these two do not fail the store.
@@ -74,6 +76,7 @@ class StoreDrive {
   Task<bool> has_readable_zones();
   Task<> read_into_batch(std::shared_ptr<ReadBatch> batch, Sector sector, MutableByteSpan data,
                          CachePolicy policy);
+  Task<> write_part_durably(DriveWrite write);
   Task<Status> track_io(Task<Status> io);
 
   Environment& environment_;

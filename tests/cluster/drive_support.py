@@ -14,7 +14,7 @@ from recovery_support import BLOCK_SIZE, MIB
 
 SECTOR_SIZE = 512
 WATERMARK_OFFSET = 4 * BLOCK_SIZE
-WRITE_ENTRY_KINDS = (1, 8)
+WRITE_ENTRY_KINDS = (1, 8, 10, 11)
 
 
 def list_drive_states(cluster, target_id):

@@ -4,6 +4,7 @@ import fcntl
 import os
 import struct
 import subprocess
+import tempfile
 from pathlib import Path
 
 import pytest
@@ -42,6 +43,14 @@ def read_write_unit(path):
 
 def list_signatures(path):
     return set(run_program("wipefs", "--no-act", "--noheadings", "--output=TYPE", path).split())
+
+
+def test_format_skips_the_holes_of_a_large_file_in_memory(format_drive):
+    with tempfile.NamedTemporaryFile(dir="/dev/shm") as file:
+        file.truncate(400 * 10**12)
+        os.pwrite(file.fileno(), b"old", 10**12)
+        format_drive(file.name)
+        assert os.pread(file.fileno(), 3, 10**12) == bytes(3)
 
 
 def test_format_discards_the_device(format_drive, image_path):

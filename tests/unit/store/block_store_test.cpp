@@ -56,7 +56,7 @@ TEST_F(BlockStoreTest, ConcurrentWritesShareOneDurableWriteAndReadNothing) {
   for (uint32_t index = 0; index < 4; ++index)
     tasks.spawn(write_ignoring_result(*store, {index * 200, 1, version + 10 - index}));
   simulation.run_task(tasks.wait_for_all());
-  EXPECT_EQ(disk->statistics.write_count, before.write_count + 2);  // The record and its watermark.
+  EXPECT_EQ(disk->statistics.write_count, before.write_count + 3);  // The data, the record and the watermark.
   EXPECT_EQ(disk->statistics.read_count, before.read_count);
   EXPECT_EQ(disk->statistics.sync_count, before.sync_count);
 }
@@ -247,7 +247,7 @@ TEST_F(BlockStoreTest, SurvivesOneDamagedSuperblockButNotADamagedCheckpoint) {
 
 TEST(StoreRestart, ReadsZoneSummariesInsteadOfTheDataOfALongTail) {
   constexpr uint32_t kBlockCount = 60'000;
-  StoreHarness harness(uint64_t{16} << 30);
+  StoreHarness harness(uint64_t{16} << 30, {}, kBlockSize);
   // Scattered discards add map pages, which lengthen the tail.
   for (uint32_t block = 0; block < kMaxSegmentBlockCount;) {
     WriteRequest request;

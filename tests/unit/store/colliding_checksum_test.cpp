@@ -25,10 +25,14 @@ void replace_block(sim::Disk& disk, const WriteRequest& request, uint32_t block)
 
 TEST(CollidingChecksums, EachStaleBlockOfTheLastCommitIsTorn) {
   constexpr uint32_t kBlockCount = 12;
-  const WriteRequest request = make_colliding_write(kBlockCount, 1);
+  const WriteRequest request = make_colliding_write(kBlockCount, 11);
   for (uint32_t stale_block = 0; stale_block < kBlockCount; ++stale_block) {
     StoreHarness harness(16 << 20);
-    harness.write(request);
+    harness.write_and_checkpoint();  // No write then waits for the file to grow.
+    harness.simulation.run_for(1s);
+    harness.write({2000, 1, 1});
+    harness.simulation.run_for(1s);
+    harness.write_blocks_separately(request);
     harness.stop();
     replace_block(*harness.disk, request, stale_block);
     for (int restart_count = 0; restart_count < 2; ++restart_count) {
@@ -42,7 +46,7 @@ TEST(CollidingChecksums, EachStaleBlockOfTheLastCommitIsTorn) {
 
 class MisdirectedWriteTest : public testing::Test, public StoreHarness {
  public:
-  MisdirectedWriteTest() : StoreHarness(64 << 20) {}
+  MisdirectedWriteTest() : StoreHarness(64 << 20, {}, kBlockSize) {}
 
   void expect_detection_and_repair() {
     replace_block(*disk, request, 1);
@@ -75,13 +79,14 @@ TEST_F(MisdirectedWriteTest, IsDetectedAfterAReplayOfZoneSummaries) {
   write_other_blocks(4800);  // Its map pages lengthen the next tail.
   write({5000, 1, 2, kRunZero});
   simulation.run_for(5s);
-  for (uint64_t version = 1; version < 70; ++version) {
-    write({6000, 16, version});
-    if (version == 62) write(request);
-  }
   const uint64_t zone_size = read_superblock().geometry.zone_size_bytes;
-  const uint64_t zone_end =
-      store::round_up(find_sector(*disk, ByteSpan(request.data).first(kBlockSize)), zone_size);
+  uint64_t version = 0;
+  while (get_metric("log_tail_bytes") < 32.0 * static_cast<double>(zone_size)) write({6000, 16, ++version});
+  for (int index = 0; index < 64; ++index) {
+    write({6000, 1, ++version});
+    if (index == 31) write(request);
+  }
+  const uint64_t zone_end = store::round_up(find_headers(request.runs[0])[0] + 1, zone_size);
   store::RecordHeader summary;
   disk->read_bytes(zone_end - kBlockSize, std::as_writable_bytes(std::span(&summary, 1)));
   ASSERT_EQ(summary.salt, store::get_summary_salt(read_superblock().salt));

@@ -1,7 +1,7 @@
 // Evacuation of zones with damaged blocks that no read has found.
 #include <gtest/gtest-spi.h>
 
-#include "unit/store/store_harness.h"
+#include "unit/store/stored_images.h"
 
 namespace twinblock {
 namespace {
@@ -10,8 +10,15 @@ constexpr uint32_t kDamageStride = 8;
 
 class EvacuationDamageTest : public testing::Test, public StoreHarness {
  public:
-  explicit EvacuationDamageTest(uint32_t count = 2560) : StoreHarness(16 << 20), block_count(count) {
-    for (uint32_t block = 0; block < block_count; block += 2) write({block, 2, 10});
+  // A converted drive has 3,500 blocks, of which many are in log zones.
+  explicit EvacuationDamageTest(uint32_t count = 2560, bool is_converted = false)
+      : StoreHarness(16 << 20), block_count(count) {
+    if (is_converted) {
+      load_image(*this, "1.1.0", "small_records");
+      restart();
+    } else {
+      for (uint32_t block = 0; block < block_count; block += 2) write({block, 2, 10});
+    }
     simulation.run_for(5s);
     for (uint32_t block = 0; block < block_count; block += kDamageStride) {
       read(block);
@@ -31,10 +38,9 @@ class EvacuationDamageTest : public testing::Test, public StoreHarness {
   std::vector<uint64_t> damaged_offsets;
 };
 
-TEST_F(EvacuationDamageTest, CorruptBlocksAreMarkedAndLeaveSpaceForOverwrites) {
+TEST_F(EvacuationDamageTest, CorruptBlocksLeaveSpaceForOverwrites) {
   for (const uint64_t offset : damaged_offsets) disk->flip_bit(offset);
   for (uint64_t version = 11; version < 15; ++version) ASSERT_TRUE(overwrite_intact_blocks(version).is_ok());
-  EXPECT_FALSE(store->list_damaged_blocks({}, 1).empty());
 
   simulation.run_for(5s);
   for (uint32_t block = block_count; try_write({block, 4, 15}).is_ok();) block += 4;
@@ -95,12 +101,17 @@ TEST(SmallSparseFile, OneCorruptBlockLeavesSpaceForOverwritesOnAFullFileSystem) 
 // The drive is 99% full, and each of its zones has an unreadable block.
 class ExhaustedZonesTest : public EvacuationDamageTest {
  public:
-  ExhaustedZonesTest() : EvacuationDamageTest(3500) {
+  explicit ExhaustedZonesTest(bool is_converted = false) : EvacuationDamageTest(3500, is_converted) {
     for (const uint64_t offset : damaged_offsets) disk->make_unreadable(offset);
   }
 };
 
-TEST_F(ExhaustedZonesTest, UnreadableBlocksCanBeRestored) {
+class ConvertedZonesTest : public ExhaustedZonesTest {
+ public:
+  ConvertedZonesTest() : ExhaustedZonesTest(true) {}
+};
+
+TEST_F(ConvertedZonesTest, UnreadableBlocksCanBeRestored) {
   ASSERT_EQ(overwrite_intact_blocks(11).get_code(), ErrorCode::kNoSpace);
   for (uint32_t block = 1; block < block_count && try_write({block, 1, 12}).is_ok();) block += kDamageStride;
 
@@ -113,14 +124,18 @@ TEST_F(ExhaustedZonesTest, UnreadableBlocksCanBeRestored) {
   EXPECT_TRUE(try_write({1, kDamageStride / 2, 13}).is_ok());
 }
 
-using KnownIssueOfExhaustedZones = ExhaustedZonesTest;
+TEST_F(ExhaustedZonesTest, UnreadableBlocksLeaveSpaceForOverwritesOnAFullDrive) {
+  EXPECT_TRUE(overwrite_intact_blocks(11).is_ok());
+}
 
-TEST_F(KnownIssueOfExhaustedZones, UnreadableBlocksLeaveSpaceForOverwritesOnAFullDrive) {
+using KnownIssueOfConvertedZones = ConvertedZonesTest;
+
+TEST_F(KnownIssueOfConvertedZones, UnreadableBlocksLeaveSpaceForOverwritesOnAFullDrive) {
   const bool is_written = overwrite_intact_blocks(11).is_ok();
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_written), "is_written");
 }
 
-TEST(KnownIssueOfEvacuation, MassCorruptionLeavesSpaceForOverwritesOnAFullDrive) {
+TEST(DamagedSlots, MassCorruptionLeavesSpaceForOverwritesOnAFullDrive) {
   constexpr uint32_t kBlockCount = 3480;
   StoreHarness harness(16 << 20);
   for (uint32_t block = 0; block < kBlockCount; block += 4) harness.write({block, 4, 10});
@@ -132,7 +147,7 @@ TEST(KnownIssueOfEvacuation, MassCorruptionLeavesSpaceForOverwritesOnAFullDrive)
   bool is_written = true;
   for (uint32_t block = 1; block < kBlockCount && is_written; block += 3)
     is_written = harness.try_write({block, 1, 11}).is_ok();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_written), "is_written");
+  EXPECT_TRUE(is_written);
 }
 
 // A target opens a drive only after it has stored a record there.

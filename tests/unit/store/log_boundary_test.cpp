@@ -9,21 +9,27 @@ class LogBoundaryTest : public testing::TestWithParam<uint32_t>, public StoreHar
  public:
   LogBoundaryTest() : StoreHarness(16 << 20) {}
 
-  // Returns the header offsets of a record that fills its zone and has many successors. Stops the store.
+  // Returns the header offsets in a zone that is full, and is followed by many records. Stops the store.
   std::vector<uint64_t> write_zone_filling_record() {
     if (GetParam() == store::kSingleCopyFormatVersion) {
       load_image(*this, kSingleCopyRelease, "zone_filling_record");
     } else {
       write({0, 60, 1});
+      EXPECT_TRUE(simulation.run_task(store->put_record("key", std::string(30500, 'x'))).is_ok());
       for (uint64_t version = 2; version < 40; ++version) write({0, 1, version});
       stop();
     }
     const uint64_t offset_bytes = read_superblock().geometry.get_zone_offset(2);
     store::RecordHeader header;
     disk->read_bytes(offset_bytes, std::as_writable_bytes(std::span(&header, 1)));
-    EXPECT_EQ(header.data_block_count + 1U, read_superblock().geometry.get_slots_per_zone());
-    if (header.has_copy == 0) return {offset_bytes};
-    return {offset_bytes, offset_bytes + store::get_copy_offset(read_superblock().geometry, header)};
+    EXPECT_GT(store::get_record_size(read_superblock().geometry, header) + 2 * kBlockSize,
+              store::kMinZoneSize);
+    std::vector<uint64_t> offsets;
+    for (uint64_t offset = offset_bytes; offset < offset_bytes + store::kMinZoneSize; offset += kSectorSize) {
+      const uint64_t salt = read_record_header(offset).salt;
+      if (salt == header.salt || salt == store::get_copy_salt(header.salt)) offsets.push_back(offset);
+    }
+    return offsets;
   }
 };
 

@@ -12,14 +12,11 @@ class LogWatermarkTest : public testing::Test, public StoreHarness {
 
   // Leaves the disk as it is when the record has been written, and its watermark has not.
   void interrupt_write(uint64_t version) {
-    std::shared_ptr<sim::Disk> image;
-    disk->write_observer = [&] {
-      if (image == nullptr) image = disk->clone();
-    };
+    std::array<std::byte, kSectorSize> watermark{};
+    disk->read_bytes(store::kWatermarkOffset, watermark);
     write({0, 1, version});
     stop();
-    disk = image;
-    disk->lose_power(sim::Disk::PowerLoss::kKeepAll);
+    disk->write_bytes(store::kWatermarkOffset, watermark);
   }
 };
 

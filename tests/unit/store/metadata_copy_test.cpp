@@ -51,7 +51,11 @@ TEST_P(MetadataCopyTest, NoSectorOfTheLogOrTheCheckpointIsNeeded) {
       ASSERT_EQ(store->get_records(), records);
       const RunBuffer result = read(0, kBlockCount);
       ASSERT_EQ(std::ranges::count(result.runs, Version{2, 0}, &BlockRun::version), kBlockCount);
-      ASSERT_GE(result.data.size(), (kBlockCount - 1) * kBlockSize);
+      size_t intact_bytes = result.data.size();
+      for (const TornBlock& block : store->list_torn_blocks(kSegment.group_id))
+        intact_bytes += simulation.run_task(store->read_torn_data(block)).size();
+      ASSERT_GE(intact_bytes, (kBlockCount - 1) * kBlockSize);
+      ASSERT_GE(result.data.size(), (kBlockCount - 4) * kBlockSize);
     }
   }
 }

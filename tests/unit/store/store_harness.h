@@ -142,6 +142,17 @@ class StoreHarness {
     EXPECT_TRUE(result.is_ok()) << result.get_status().get_message();
     return *result;
   }
+  // In one commit, but as one write per block, so that the blocks of a page are not joined.
+  void write_blocks_separately(const WriteRequest& request) {
+    const auto write_block = [](BlockStore& destination, BlockRun run, ByteSpan data) -> Task<> {
+      EXPECT_TRUE((co_await destination.write(kSegment, {&run, 1}, data, {})).is_ok());
+    };
+    TaskScope tasks(process);
+    for (size_t index = 0; index < request.runs.size(); ++index)
+      tasks.spawn(write_block(*store, request.runs[index],
+                              ByteSpan(request.data).subspan(index * kBlockSize, kBlockSize)));
+    simulation.run_task(tasks.wait_for_all());
+  }
   RunBuffer read(uint32_t first_block, uint32_t block_count = 1, ReadMode mode = ReadMode::kData,
                  SegmentId segment = kSegment) {
     RunBuffer result;
@@ -173,6 +184,21 @@ class StoreHarness {
     restart();
   }
 
+  // Scattered discards make a sparse file of 16 MiB evacuate each zone that has up to four live blocks.
+  void evacuate_zones() {
+    constexpr SegmentId kFiller{GroupId{9}, 0, LayerId{9}};
+    constexpr uint32_t kBlockCount = 3200;
+    const double evacuated_bytes = get_metric("evacuated_bytes_total");
+    for (uint32_t block = 0; block < kBlockCount; block += 16) write({block, 16, 1}, kFiller);
+    simulation.run_for(5s);
+    WriteRequest discards(0, 256, 2, kRunZero);
+    for (uint32_t block = 256; block < kBlockCount; block += 16)
+      discards.add(block, block < kBlockCount / 2 ? 11 : 15, 2, kRunZero);
+    write(discards, kFiller);
+    simulation.run_for(5s);
+    ASSERT_GT(get_metric("evacuated_bytes_total"), evacuated_bytes);
+  }
+
   store::Superblock read_superblock() const {
     Buffer bytes(kBlockSize);
     disk->read_bytes(0, bytes);
@@ -186,8 +212,10 @@ class StoreHarness {
   }
   // The offsets of the log sectors that start with a header and have the entry of this write, ascending.
   std::vector<uint64_t> find_headers(uint32_t block, uint64_t version) const {
+    return find_headers(WriteRequest(block, 1, version).runs[0]);
+  }
+  std::vector<uint64_t> find_headers(const BlockRun& run) const {
     const uint64_t salt = read_superblock().salt;
-    const BlockRun run = WriteRequest(block, 1, version).runs[0];
     const ByteSpan version_and_checksum = get_object_bytes(run).subspan(offsetof(BlockRun, version), 20);
     std::vector<uint64_t> offsets;
     Buffer sector(kSectorSize);

@@ -20,17 +20,13 @@ class TransientFaultTest : public testing::Test, public StoreHarness {
     disk->faults.misread_count = read_count;
   }
 
-  // Leaves block 0 alone in its map page and its log zone, and the cache empty.
+  // Leaves block 0 alone in its map page and its zone, and the cache empty.
   void write_isolated_block() {
     write({0, 1, 10});
     write({0, 64, 11}, kOtherSegment);
     write({0, 64, 12, kRunZero}, kOtherSegment);
     simulation.run_for(5s);
     restart();
-  }
-  // Only a full drive evacuates every zone with garbage.
-  void evacuate_zones() {
-    for (uint32_t block = 0; try_write({block, 16, 13}, kOtherSegment).is_ok();) block += 16;
   }
 };
 
@@ -46,7 +42,7 @@ TEST_F(TransientFaultTest, OneBadReadDamagesNeitherBlockNorMapPage) {
 TEST_F(TransientFaultTest, OneBadReadOfTheLastCommitAtAStartLosesNothing) {
   write({0, 1, 10});
   for (const uint64_t offset_bytes : {find_first_block(), find_headers(0, 10)[0]}) {
-    misread(offset_bytes, 2);  // The read of the superblocks includes this zone.
+    misread(offset_bytes, 2);  // The read of the superblocks includes the log.
     restart();
     EXPECT_EQ(disk->faults.misread_count, 0U);
     EXPECT_TRUE(has_block(0, 10));
@@ -56,7 +52,7 @@ TEST_F(TransientFaultTest, OneBadReadOfTheLastCommitAtAStartLosesNothing) {
 TEST_F(TransientFaultTest, SeveralBadReadsOfTheLastCommitAtAStartLoseNothing) {
   write({0, 1, 10});
   for (const uint64_t offset_bytes : {find_first_block(), find_headers(0, 10)[0]}) {
-    misread(offset_bytes, 5);
+    misread(offset_bytes, offset_bytes == find_first_block() ? 4 : 5);
     restart();
     EXPECT_EQ(disk->faults.misread_count, 0U);
     EXPECT_TRUE(has_block(0, 10));

@@ -133,13 +133,17 @@ TEST_P(UnreadableSectorTest, EvacuationKeepsTheBlockBeforeAnUnreadableOne) {
   ASSERT_TRUE(open().is_ok());
   write({2, 1, 3});
   write({3, 1, 4});
-  disk->make_unreadable(find_data(2, 3));
-  for (uint64_t version = 5; version < 10; ++version) write({100, 64, version});
-  // Only a full drive evacuates every zone with garbage.
-  for (uint32_t block = 200; try_write({block, 16, 10}).is_ok();) block += 16;
-  ASSERT_GT(get_metric("evacuated_bytes_total"), 0);
-  EXPECT_TRUE(has_block(0, 1) && has_block(1, 2) && has_block(3, 4));
-  EXPECT_EQ(read(2).runs.at(0).flags, kRunDamaged);
+  disk->make_unreadable(find_data(1, 2));
+  if (GetParam() == store::kFormatVersion) {
+    evacuate_zones();
+  } else {
+    // Only a full drive evacuates every log zone with garbage.
+    for (uint32_t block = 200; try_write({block, 16, 10}).is_ok();) block += 16;
+    ASSERT_GT(get_metric("evacuated_bytes_total"), 0);
+  }
+  EXPECT_EQ(store->list_damaged_blocks({}, 2).size(), 1U);
+  EXPECT_TRUE(has_block(0, 1) && has_block(2, 3) && has_block(3, 4));
+  EXPECT_EQ(read(1).runs.at(0).flags, kRunDamaged);
 }
 
 TEST_P(UnreadableSectorTest, DataSectorOfTheLastCommitMakesItsBlockTorn) {

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "unit/target/recovery/recovery_fixture.h"
 
 namespace twinblock::test {
@@ -86,10 +84,12 @@ class FullDriveCorruptionTest : public testing::Test, public ScriptedCluster {
   Duration longest_write_time{};
 };
 
-TEST_F(FullDriveCorruptionTest, OverwritesWaitForTheRepairOfCorruptBlocks) {
+TEST_F(FullDriveCorruptionTest, OverwritesAndRepairsFitBesideCorruptBlocks) {
   fill_drives(8);
   EXPECT_EQ(overwrite_with_corruption({0}), ErrorCode::kOk);
   EXPECT_LT(longest_write_time, 1s);
+  for (uint32_t block = 0; block < kCorruptBlockCount; ++block) read_block(0, block);
+  simulation.run_for(10s);
   EXPECT_GT(targets[0]->heartbeat.repaired_block_count(), 50U);
 }
 
@@ -112,13 +112,9 @@ TEST_F(FullDriveCorruptionTest, OverwritesDoNotKeepWaitingForBlocksWithoutAnInta
   EXPECT_LT(client_process.get_time() - start_time, 5s);
 }
 
-using KnownIssueOfFullDrives = FullDriveCorruptionTest;
-
-TEST_F(KnownIssueOfFullDrives, BlocksWithoutAnIntactCopyLeaveSpaceForOverwrites) {
+TEST_F(FullDriveCorruptionTest, BlocksWithoutAnIntactCopyLeaveSpaceForOverwrites) {
   fill_drives(8);
-  const ErrorCode code = overwrite_with_corruption({0, 1});
-  ASSERT_THAT(code, testing::AnyOf(ErrorCode::kOk, ErrorCode::kNoSpace));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(code, ErrorCode::kOk), "kOk");
+  EXPECT_EQ(overwrite_with_corruption({0, 1}), ErrorCode::kOk);
 }
 
 }  // namespace
