@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 
 #include "config/cluster_config.h"
@@ -7,16 +8,20 @@
 
 namespace twinblock {
 
+using NetworkWrapper = std::function<std::unique_ptr<Network>(Network&)>;
+
 // Owns the authenticating networks of one event loop. Any number of client nodes may share it.
 class ClusterTransport {
  public:
   static Result<std::unique_ptr<ClusterTransport>> create(UringEnvironment& environment,
-                                                          const ClusterConfig& config);
+                                                          const ClusterConfig& config,
+                                                          const NetworkWrapper& wrap_control_sockets = {});
 
   ClusterNetworks get_networks() const { return {*control_, *data_}; }
 
  private:
   std::unique_ptr<Network> bound_network_;
+  std::unique_ptr<Network> control_sockets_;
   std::unique_ptr<Network> control_;
   std::unique_ptr<Network> data_;
 };
@@ -27,6 +32,7 @@ struct ClusterRuntime {
   std::unique_ptr<ClusterTransport> transport;
 };
 
-Result<ClusterRuntime> create_cluster_runtime(const ClusterConfig& config);
+Result<ClusterRuntime> create_cluster_runtime(const ClusterConfig& config,
+                                              const NetworkWrapper& wrap_control_sockets = {});
 
 }  // namespace twinblock
