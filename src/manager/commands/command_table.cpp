@@ -370,7 +370,7 @@ ReplyTask run_command(const LeaderComponents& leader, const PeerIdentity& peer, 
   const Command& command = get_command(request);
   const Call call{leader, peer, request};
   // The quorum and the health of the groups must reflect every event so far.
-  leader.quorum.count_votes();
+  leader.quorum.refresh_majority();
   TWINBLOCK_CO_RETURN_IF_ERROR(command.check(call));
   if (command.needs_group_health) leader.groups.reconcile_dirty_groups();
   if (command.prepare != nullptr) TWINBLOCK_CO_RETURN_IF_ERROR(co_await command.prepare(call));
