@@ -54,6 +54,7 @@ class GroupReconciler {
   Placement& placement_;
   FailureDetector& detector_;
   Outbox& outbox_;
+  std::set<GroupId> unannounced_groups_;  // Their nodes need the active record once its replicas serve it.
   NodeWitnesses node_witnesses_{state_, outbox_};
 };
 
