@@ -69,33 +69,6 @@ Result<Superblock> decode_superblock(ByteSpan bytes) {
   return superblock;
 }
 
-uint32_t compute_record_checksum(const RecordHeader& header, std::span<const LogEntry> entries) {
-  return compute_crc32c(std::as_bytes(entries),
-                        compute_crc32c(get_object_bytes(header).subspan(sizeof(header.checksum))));
-}
-
-void encode_record(const Geometry& geometry, RecordHeader header, std::span<const LogEntry> entries,
-                   Buffer& record) {
-  const size_t data_end = record.size();
-  header.entry_count = entries.size();
-  header.data_block_count = (data_end - header.head_size_bytes) / kBlockSize;
-  const ByteSpan entry_bytes = std::as_bytes(entries);
-  header.checksum = compute_record_checksum(header, entries);
-
-  record.resize(get_record_size(geometry, header));
-  const size_t head_size = std::min(entry_bytes.size(), header.head_size_bytes - sizeof(header));
-  std::byte* end = std::ranges::copy(get_object_bytes(header), record.data()).out;
-  end = std::ranges::copy(entry_bytes.first(head_size), end).out;
-  std::fill(end, record.data() + header.head_size_bytes, std::byte{});
-  end = std::ranges::copy(entry_bytes.subspan(head_size), record.data() + data_end).out;
-  std::fill(end, record.end(), std::byte{});
-  if (header.has_copy == 0) return;
-  header.salt = get_copy_salt(header.salt);
-  header.checksum = compute_record_checksum(header, entries);
-  end = std::ranges::copy(get_object_bytes(header), record.data() + get_copy_offset(geometry, header)).out;
-  std::ranges::copy(entry_bytes, end);
-}
-
 uint32_t get_initial_checkpoint_checksum(uint64_t salt, uint64_t generation) {
   return compute_crc32c(get_object_bytes(generation), compute_crc32c(get_object_bytes(salt)));
 }

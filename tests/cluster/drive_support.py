@@ -13,7 +13,6 @@ from harness.media import attach_loop_device, create_sparse_file
 from recovery_support import BLOCK_SIZE, MIB
 
 SECTOR_SIZE = 512
-WATERMARK_OFFSET = 4 * BLOCK_SIZE
 WRITE_ENTRY_KINDS = (1, 8, 10, 11)
 
 

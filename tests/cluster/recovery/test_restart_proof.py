@@ -8,7 +8,7 @@ import signal
 import nbd
 import pytest
 
-from drive_support import WATERMARK_OFFSET, find_log_header, zero_log_headers, zero_sectors
+from drive_support import find_log_header, zero_log_headers
 from frontend_support import connect_nbd, run_program
 from harness.machine import TWINBLOCK, wait_until
 from recovery_support import (
@@ -58,10 +58,9 @@ class MirroredBlock:
         temporary_path.rename(image_path)
 
     def zero_last_commit_header(self, target_id):
-        """Also zeroes its copy, the watermark, and the empty record that may have followed it."""
+        """Also zeroes its copy, and the empty record that may have followed it."""
         path = self.cluster.get_drive_path(target_id)
         zero_log_headers(path, find_log_header(path, NEW_BLOCK).record_sequence)
-        zero_sectors(path, [WATERMARK_OFFSET])
 
     def wait_for_problem(self, text):
         def find_problem():
@@ -99,7 +98,10 @@ def test_reverted_drive_waits_for_its_late_mirror(block, revert, is_rebooted):
     block.cluster.start(only="manager-1")
     block.cluster.start(only=block.first)
     block.end_cold_start()
-    problem = block.wait_for_problem("without a proof" if is_rebooted else "no reachable in_sync copy")
+    description = "without a proof" if is_rebooted else "no reachable in_sync copy"
+    if revert is MirroredBlock.zero_last_commit_header:
+        description = "last commit was torn or corrupted"
+    problem = block.wait_for_problem(description)
     assert block.second in problem["action"]
     block.cluster.start(only=block.second)
     block.assert_current()

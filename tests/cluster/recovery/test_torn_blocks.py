@@ -8,9 +8,9 @@ import nbd
 import pytest
 
 from drive_support import (
-    WATERMARK_OFFSET,
     find_log_header,
     find_offset,
+    list_log_headers,
     read_block,
     read_bytes,
     zero_log_headers,
@@ -19,6 +19,7 @@ from frontend_support import connect_nbd
 from harness.machine import wait_until
 from recovery_support import (
     BLOCK_SIZE,
+    MIB,
     corrupt_pattern,
     make_block,
     make_blocks,
@@ -90,17 +91,17 @@ def test_unacknowledged_write_torn_on_both_mirrors_leaves_a_readable_block(start
     cluster.kill("manager-1")
     cluster.network.cut(list(map(cluster.get_host, MIRRORS)), one_way=True)
     paths = list(map(cluster.get_drive_path, MIRRORS))
-    watermarks = [read_bytes(path, WATERMARK_OFFSET, SECTOR_SIZE) for path in paths]
+    images = [read_bytes(path, 0, 16 * MIB) for path in paths]
     handle.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(make_block("new", 0))), 0)
     wait_until(lambda: all(find_offset(path, b"new:0;") for path in paths), "the write on both mirrors")
     server.kill()
     cluster.kill(*MIRRORS)
     cluster.erase_commit_counters()
-    for path, watermark in zip(paths, watermarks):
-        # A power loss that tears a record precedes the write of its watermark.
+    for path, image in zip(paths, images):
+        # A power loss that tears data precedes the write of its log record.
         with open(path, "r+b") as drive:
-            os.pwrite(drive.fileno(), watermark, WATERMARK_OFFSET)
-        erase_records_after(path, b"new:0;")
+            for offset_bytes, *_ in list_log_headers(path):
+                os.pwrite(drive.fileno(), image[offset_bytes : offset_bytes + SECTOR_SIZE], offset_bytes)
         assert corrupt_pattern(path, b"new:0;") == 1
     cluster.network.heal()
     cluster.start()

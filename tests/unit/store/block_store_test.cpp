@@ -1,5 +1,4 @@
 #include "store/disk_format.h"
-#include "store/log_watermark.h"
 #include "unit/store/stored_images.h"
 
 namespace twinblock {
@@ -56,7 +55,7 @@ TEST_F(BlockStoreTest, ConcurrentWritesShareOneDurableWriteAndReadNothing) {
   for (uint32_t index = 0; index < 4; ++index)
     tasks.spawn(write_ignoring_result(*store, {index * 200, 1, version + 10 - index}));
   simulation.run_task(tasks.wait_for_all());
-  EXPECT_EQ(disk->statistics.write_count, before.write_count + 3);  // The data, the record and the watermark.
+  EXPECT_EQ(disk->statistics.write_count, before.write_count + 2);  // The data and its record.
   EXPECT_EQ(disk->statistics.read_count, before.read_count);
   EXPECT_EQ(disk->statistics.sync_count, before.sync_count);
 }
@@ -213,7 +212,6 @@ TEST_F(BlockStoreTest, CountsEachUnknownTailDurably) {
     write({0, 1, expected_count + 1});
     stop();
     const std::vector<uint64_t> headers = find_headers(0, expected_count + 1);
-    disk->flip_bit(store::kWatermarkOffset);
     disk->write_bytes(headers.at(1), std::array<std::byte, kSectorSize>{});
     disk->flip_bit(headers[0] + offset_bytes);
     disk->flip_bit(headers[0] + offsetof(store::RecordHeader, next_zone));

@@ -43,7 +43,8 @@ class DeferredExtentsTest : public testing::Test, public StoreHarness {
 TEST_F(DeferredExtentsTest, ScatteredWritesRewriteNoPageAndSurviveARestart) {
   const double initial_bytes = get_metric("metadata_bytes_total");
   overwrite_each_page(11);
-  EXPECT_LT(get_metric("metadata_bytes_total") - initial_bytes, kBlockCount / store::kEntriesPerPage * kBlockSize);
+  EXPECT_LT(get_metric("metadata_bytes_total") - initial_bytes,
+            kBlockCount / store::kEntriesPerPage * kBlockSize);
   restart();
   for (uint32_t block = 0; block < kBlockCount - 1; ++block)
     ASSERT_TRUE(has_block(block, block % kStride == 0 ? 11 : 10)) << block;

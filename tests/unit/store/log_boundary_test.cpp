@@ -15,15 +15,15 @@ class LogBoundaryTest : public testing::TestWithParam<uint32_t>, public StoreHar
       load_image(*this, kSingleCopyRelease, "zone_filling_record");
     } else {
       write({0, 60, 1});
-      EXPECT_TRUE(simulation.run_task(store->put_record("key", std::string(30500, 'x'))).is_ok());
+      EXPECT_TRUE(simulation.run_task(store->put_record("key", std::string(27500, 'x'))).is_ok());
       for (uint64_t version = 2; version < 40; ++version) write({0, 1, version});
       stop();
     }
     const uint64_t offset_bytes = read_superblock().geometry.get_zone_offset(2);
     store::RecordHeader header;
     disk->read_bytes(offset_bytes, std::as_writable_bytes(std::span(&header, 1)));
-    EXPECT_GT(store::get_record_size(read_superblock().geometry, header) + 2 * kBlockSize,
-              store::kMinZoneSize);
+    EXPECT_GT(read_record_header(offset_bytes / 2 * header.next_zone).record_sequence,
+              header.record_sequence);
     std::vector<uint64_t> offsets;
     for (uint64_t offset = offset_bytes; offset < offset_bytes + store::kMinZoneSize; offset += kSectorSize) {
       const uint64_t salt = read_record_header(offset).salt;

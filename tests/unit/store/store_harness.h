@@ -6,7 +6,7 @@
 #include "base/checksum.h"
 #include "sim_environment/simulation.h"
 #include "store/block_store.h"
-#include "store/disk_format.h"
+#include "store/log_sector.h"
 #include "store/metric_values.h"
 
 namespace twinblock {

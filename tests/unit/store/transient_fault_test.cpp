@@ -52,6 +52,7 @@ TEST_F(TransientFaultTest, OneBadReadOfTheLastCommitAtAStartLosesNothing) {
 TEST_F(TransientFaultTest, SeveralBadReadsOfTheLastCommitAtAStartLoseNothing) {
   write({0, 1, 10});
   for (const uint64_t offset_bytes : {find_first_block(), find_headers(0, 10)[0]}) {
+    disk->flip_bit(find_headers(0, 10).at(1));
     misread(offset_bytes, offset_bytes == find_first_block() ? 4 : 5);
     restart();
     EXPECT_EQ(disk->faults.misread_count, 0U);
