@@ -46,6 +46,17 @@ needed only 20 to 60 ms, and those of the next tick up to 200. So the backlog's 
 - A request that one replica refuses as stale while another is silent is not resent during the first 100 ms or so.
 - The late shards of a silent target fail over in one round.
 
+They were measured together, with `bench/run --quick B9` on the same kind of VM. Both columns have a later write path than the table above, and no
+debug logs, so the two tables are not comparable. The ranges overlap.
+
+| Longest stall, ms | Without them (`5be59fb5`) | With them (`0e1b67e8`) | Goal |
+|---|---|---|---|
+| Killed | 115, 148, 160 | 108, 127, 136 | 50 |
+| Frozen | 938, 978, 999 | 843, 858, 1,089 | 1,200 |
+
+A replacement still receives and stores the state of each volume of its group during the activation, and every writer takes a new token. A spare that
+has the states in advance, and targets that hold the requests of an installed epoch, are not built.
+
 ## Shorter silence timeouts
 
 Four targets of three shards, the manager and 300 nodes ran on four cores of a busy machine, offered about three times what they completed. In one run of
