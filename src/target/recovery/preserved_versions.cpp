@@ -133,8 +133,8 @@ Task<Result<bool>> maintain_window(ReplicaContext& context, BlockRange& range) {
 // Returns whether the replica has a stored layer.
 Task<bool> scan_stored_layers(ReplicaContext& context) {
   std::map<VolumeId, bool> has_version_by_volume;
-  for (const SegmentId& segment : context.store.list_segments(context.get_group_id())) {
-    if (!is_version_layer(segment.layer_id) || context.is_deleted(segment)) continue;
+  for (const SegmentId& segment : list_version_segments(context.store, context.get_group_id())) {
+    if (context.is_deleted(segment)) continue;
     for (BlockRange range{segment, 0, kMaxSegmentBlockCount}; range.block_count > 0;) {
       const Result<bool> has_version = co_await maintain_window(context, range);
       if (!has_version.is_ok()) co_return true;

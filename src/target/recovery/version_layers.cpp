@@ -148,11 +148,19 @@ Task<Status> write_version_layer(BlockStore& store, DriveBudget& budget, std::fu
       .get_status();
 }
 
+std::vector<SegmentId> list_version_segments(const BlockStore& store, GroupId group_id) {
+  std::vector<SegmentId> segments;
+  for (const LayerUsage& layer : store.list_layers(group_id)) {
+    if (is_version_layer(layer.layer_id))
+      std::ranges::copy(store.list_segments(group_id, layer.layer_id), std::back_inserter(segments));
+  }
+  return segments;
+}
+
 Task<Status> delete_version_layers(BlockStore& store, GroupId group_id, VolumeId volume_id) {
   std::set<LayerId> layer_ids;
-  for (const SegmentId& segment : store.list_segments(group_id)) {
-    if (is_version_layer(segment.layer_id) && segment.get_volume_id() == volume_id)
-      layer_ids.insert(segment.layer_id);
+  for (const SegmentId& segment : list_version_segments(store, group_id)) {
+    if (segment.get_volume_id() == volume_id) layer_ids.insert(segment.layer_id);
   }
   for (const LayerId layer_id : std::views::reverse(layer_ids))
     TWINBLOCK_CO_RETURN_IF_ERROR(co_await store.delete_segments(group_id, layer_id));

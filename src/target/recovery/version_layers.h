@@ -55,5 +55,6 @@ Task<Status> write_version_layer(BlockStore& store, DriveBudget& budget, std::fu
 
 // Deletes the stored layers of one volume.
 Task<Status> delete_version_layers(BlockStore& store, GroupId group_id, VolumeId volume_id);
+std::vector<SegmentId> list_version_segments(const BlockStore& store, GroupId group_id);
 
 }  // namespace twinblock
