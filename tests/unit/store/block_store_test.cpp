@@ -98,6 +98,33 @@ TEST_F(BlockStoreTest, SettlesBecomeDurableWithoutAnotherWrite) {
   EXPECT_EQ(store->get_statistics().commit_sequence, commit_sequence);
 }
 
+TEST_F(BlockStoreTest, UsageOfGroupsAndLayersIsTheSumOfTheirSegments) {
+  const auto check_usage = [&](size_t expected_layer_count) {
+    uint64_t group_bytes = 0;
+    for (const LayerUsage& layer : store->list_layers(kSegment.group_id)) {
+      uint64_t layer_bytes = 0;
+      for (const SegmentId& segment : store->list_segments(kSegment.group_id, layer.layer_id))
+        layer_bytes += store->get_used_bytes(segment);
+      EXPECT_EQ(layer.used_bytes, layer_bytes);
+      group_bytes += layer_bytes;
+    }
+    EXPECT_EQ(store->get_group_used_bytes(kSegment.group_id), group_bytes);
+    EXPECT_EQ(store->list_layers(kSegment.group_id).size(), expected_layer_count);
+  };
+  for (const uint32_t index : {0, 7})
+    ASSERT_TRUE(try_write({0, 3, 1, kRunUnsettled}, {kSegment.group_id, index, LayerId{2}}).is_ok());
+  EXPECT_EQ(store->get_group_used_bytes(kSegment.group_id), 6 * kBlockSize);
+  write_and_checkpoint();
+  check_usage(2);
+  write({0, 4, 1000, kRunZero});
+  restart();
+  check_usage(2);
+  EXPECT_EQ(store->list_unsettled({kSegment.group_id, LayerId{2}}).size(), 2);
+  ASSERT_TRUE(simulation.run_task(store->delete_segments(kSegment.group_id, LayerId{2})).is_ok());
+  check_usage(1);
+  EXPECT_TRUE(store->list_unsettled({kSegment.group_id, LayerId{2}}).empty());
+}
+
 TEST_F(BlockStoreTest, ListsUnsettledWriteThatWaitsForMetadata) {
   write_and_checkpoint();
   TaskScope tasks(process);
