@@ -6,9 +6,7 @@ namespace twinblock {
 
 BlockStore& AdmittedRequest::get_store() const { return replica_->get_drive().get_store(); }
 
-FairQueue& AdmittedRequest::get_queue() const {
-  return connection_.get_server().get_queue(replica_->get_drive().get_index());
-}
+FairQueue& AdmittedRequest::get_queue() const { return replica_->get_drive().get_scheduler().get_queue(); }
 
 Status AdmittedRequest::check_admission() const {
   return admit_request(get_shard(), connection_.get_peer(), header_, replica_);

@@ -30,7 +30,6 @@ DataServer::~DataServer() = default;
 
 void DataServer::add_drives() {
   admitted_memory_.set_drive_count(drives_.size());
-  while (queues_.size() < drives_.size()) queues_.emplace_back(shard_.environment);
   for (const auto& [connection_id, connection] : connections_) connection->set_drive_count(drives_.size());
 }
 
@@ -105,7 +104,7 @@ void DataServer::send_busy_notices() {
 
 void DataServer::resume_connections() {
   for (const auto& drive : drives_) {
-    if (!drive->is_healthy()) queues_[drive->get_index()].release_entries();
+    if (!drive->is_healthy()) drive->get_scheduler().get_queue().release_entries();
   }
   for (const auto& [connection_id, connection] : connections_) connection->resume_if_possible();
 }

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <boost/circular_buffer.hpp>
-#include <deque>
 #include <map>
 #include <memory>
 #include <optional>
@@ -12,7 +11,6 @@
 #include "io/connection_budget.h"
 #include "protocol/topology.pb.h"
 #include "target/data/admitted_memory.h"
-#include "target/data/fair_queue.h"
 #include "target/shard_context.h"
 #include "target/target_drive.h"
 
@@ -41,7 +39,6 @@ class DataServer {
   size_t get_drive_count() const { return drives_.size(); }
   AdmittedMemory& get_admitted_memory() { return admitted_memory_; }
   size_t sum_healthy_drive_bytes(const AdmittedMemory& memory) const;
-  FairQueue& get_queue(size_t drive_index) { return queues_[drive_index]; }
   ConnectionBudget& get_reply_budget() { return reply_budget_; }
   void count_refusal(ErrorCode code) { ++refusal_counts_[code]; }
   void schedule_busy_notices();
@@ -57,7 +54,6 @@ class DataServer {
   const std::vector<std::unique_ptr<TargetDrive>>& drives_;
   std::set<uint64_t> revoked_serials_;
   AdmittedMemory admitted_memory_;
-  std::deque<FairQueue> queues_;  // By drive.
   Callback notice_callback_{[this] { send_busy_notices(); }};
   Timer notice_timer_{notice_callback_};
   ConnectionBudget reply_budget_{shard_.environment};

@@ -29,8 +29,8 @@ Task<> run_version_layer_request(AdmittedRequest request, RunBuffer payload) {
     status = content.get_status();
   } else {
     const auto check_access = [&] { return request.check_admission(); };
-    status = co_await write_version_layer(drive.get_store(), drive.get_budget(), check_access, header.range,
-                                          std::move(payload));
+    status = co_await write_version_layer(drive.get_store(), drive.get_scheduler(), check_access,
+                                          header.range, std::move(payload));
   }
   status = request.check_store_result(status);
   if (!status.is_ok()) co_return request.send_error(status);
@@ -45,7 +45,7 @@ Task<> run_preserving_write(AdmittedRequest request, RunList runs, Buffer data) 
   const auto reservation = request.reserve_memory(data.size() + size_t{kMaxDataBlockCount} * kBlockSize);
   TargetDrive& drive = replica.get_drive();
   const auto check_access = [&] { return request.check_admission(); };
-  std::vector holders{make_local_holder(drive.get_store(), drive.get_budget(), check_access)};
+  std::vector holders{make_local_holder(drive.get_store(), drive.get_scheduler(), check_access)};
   const auto store_marks = std::bind_front(store_repaired_marks, std::ref(replica), header, check_access);
   Status status =
       co_await preserve_versions(std::move(holders), 0, header.range.segment, to_span(runs), store_marks);

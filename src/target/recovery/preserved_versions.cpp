@@ -184,7 +184,7 @@ Task<Status> exchange_preserved_versions(ReplicaContext& context) {
     RunScanner scanner(context.store, {segment, 0, kMaxSegmentBlockCount}, ReadMode::kMetadata);
     while (co_await scanner.read_next() && !context.is_deleted(segment)) {
       TWINBLOCK_CO_RETURN_IF_ERROR(co_await exchange_window(context, segment, scanner.get_runs()));
-      co_await context.pace_copy(std::ssize(scanner.get_runs()) * RecoveryThrottle::kRunCostBytes);
+      co_await context.pace_copy(get_scan_price(scanner.get_runs().size()));
     }
     TWINBLOCK_CO_RETURN_IF_ERROR(scanner.get_status());
   }

@@ -124,10 +124,10 @@ Task<Result<RunBuffer>> read_version_layer(BlockStore& store, BlockRange range, 
   co_return result;
 }
 
-Task<Status> write_version_layer(BlockStore& store, DriveBudget& budget, std::function<Status()> check_access,
-                                 BlockRange range, RunBuffer content) {
+Task<Status> write_version_layer(BlockStore& store, DriveScheduler& scheduler,
+                                 std::function<Status()> check_access, BlockRange range, RunBuffer content) {
   TWINBLOCK_CHECK(get_version_layer(range.segment.layer_id).is_stored());
-  const Semaphore::Permit permit = co_await budget.version_layer_lock.acquire();
+  const Semaphore::Permit permit = co_await scheduler.get_version_layer_lock().acquire();
   RunCursor cursor(to_span(content.runs));
   RunScanner scanner(store, range, ReadMode::kMetadata);
   while (co_await scanner.read_next()) {

@@ -50,8 +50,8 @@ Task<Result<RunBuffer>> read_version_layer(BlockStore& store, BlockRange range, 
 
 // Stores intact runs in a stored layer. Fails with kRetry if a slot holds another version. `check_access`
 // runs directly before the write.
-Task<Status> write_version_layer(BlockStore& store, DriveBudget& budget, std::function<Status()> check_access,
-                                 BlockRange range, RunBuffer content);
+Task<Status> write_version_layer(BlockStore& store, DriveScheduler& scheduler,
+                                 std::function<Status()> check_access, BlockRange range, RunBuffer content);
 
 // Deletes the stored layers of one volume.
 Task<Status> delete_version_layers(BlockStore& store, GroupId group_id, VolumeId volume_id);

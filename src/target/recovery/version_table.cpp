@@ -23,8 +23,7 @@ Task<Result<RunBuffer>> read_remote_layer(ReplicaContext& context, int index, Bl
     range = to_first_layer(range);
   }
   Result<RunBuffer> content = co_await context.read_source(index, range, mode);
-  if (content.is_ok())
-    co_await context.pace_copy(RecoveryThrottle::kRequestCostBytes + std::ssize(content->data));
+  if (content.is_ok()) co_await context.pace_copy(get_request_price(content->data.size()));
   co_return content;
 }
 
@@ -56,10 +55,10 @@ Status append_read_runs(RunSpan runs, const RunBuffer& content, RunBuffer& batch
 
 }  // namespace
 
-VersionHolder make_local_holder(BlockStore& store, DriveBudget& budget,
+VersionHolder make_local_holder(BlockStore& store, DriveScheduler& scheduler,
                                 std::function<Status()> check_access) {
   return {.read_layer = std::bind_front(read_version_layer, std::ref(store)),
-          .write_layer = std::bind_front(write_version_layer, std::ref(store), std::ref(budget),
+          .write_layer = std::bind_front(write_version_layer, std::ref(store), std::ref(scheduler),
                                          std::move(check_access))};
 }
 
@@ -71,7 +70,7 @@ std::vector<VersionHolder> make_version_holders(ReplicaContext& context, VolumeI
   for (int index = 0; index < context.group.replicas_size(); ++index) {
     holders.push_back(
         index == context.replica_index
-            ? make_local_holder(context.store, context.budget, check_volume)
+            ? make_local_holder(context.store, context.scheduler, check_volume)
             : VersionHolder{.read_layer = std::bind_front(read_remote_layer, std::ref(context), index),
                             .write_layer = std::bind_front(write_remote_layer, std::ref(context), index)});
     const pb::Replica& replica = context.group.replicas(index);

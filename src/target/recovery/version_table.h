@@ -16,7 +16,8 @@ struct VersionHolder {
   std::function<bool(const SegmentId&, const BlockRun&)> is_dropped{};
 };
 
-VersionHolder make_local_holder(BlockStore& store, DriveBudget& budget, std::function<Status()> check_access);
+VersionHolder make_local_holder(BlockStore& store, DriveScheduler& scheduler,
+                                std::function<Status()> check_access);
 // By replica index.
 std::vector<VersionHolder> make_version_holders(ReplicaContext& context, VolumeId volume_id);
 

@@ -1,5 +1,5 @@
 // T8: the window of requests that a drive's store gets.
-#include "target/data/fair_queue.h"
+#include "target/scheduler/fair_queue.h"
 
 #include <gtest/gtest.h>
 

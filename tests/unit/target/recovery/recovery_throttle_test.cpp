@@ -1,4 +1,4 @@
-#include "target/recovery/recovery_throttle.h"
+#include "target/scheduler/recovery_throttle.h"
 
 #include <gtest/gtest.h>
 
@@ -15,17 +15,20 @@ class RecoveryThrottleTest : public testing::Test {
   Task<double> measure_rate(Duration duration, Duration latency) {
     double total_bytes = 0;
     for (const TimePoint end_time = process.get_time() + duration; process.get_time() < end_time;) {
-      co_await throttle.acquire(kTransferBytes, 0);
+      co_await throttle.acquire(BackgroundClass::kCopy, kTransferBytes, 0);
       throttle.record_foreground_latency(latency);
       total_bytes += kTransferBytes;
     }
     co_return total_bytes / std::chrono::duration<double>(duration).count();
   }
+  Task<> count_granted_bytes(BackgroundClass io_class, int64_t cost_bytes, double& total_bytes) {
+    for (;; total_bytes += static_cast<double>(cost_bytes)) co_await throttle.acquire(io_class, cost_bytes);
+  }
   Task<> saturate_shard() {
     while (true) co_await sleep_for(process, 0s);
   }
   Task<> record_grant(uint32_t priority, std::vector<uint32_t>& order) {
-    co_await throttle.acquire(1 << 20, priority);
+    co_await throttle.acquire(BackgroundClass::kCopy, 1 << 20, priority);
     order.push_back(priority);
   }
   Task<> record_copy_start(Duration copy_duration, std::vector<TimePoint>& start_times) {
@@ -74,7 +77,8 @@ TEST_F(RecoveryThrottleTest, GrantsOneRequestPerDeferralOnASaturatedShard) {
 TEST_F(RecoveryThrottleTest, StaysAtAConfiguredCeilingBelowTheFloor) {
   RecoveryThrottle limited_throttle(process, 16);
   const TimePoint start_time = process.get_time();
-  for (int count = 0; count < 33; ++count) simulation.run_task(limited_throttle.acquire(1 << 20, 0));
+  for (int count = 0; count < 33; ++count)
+    simulation.run_task(limited_throttle.acquire(BackgroundClass::kCopy, 1 << 20, 0));
   EXPECT_NEAR((process.get_time() - start_time) / 1ms, 2000, 10);
 }
 
@@ -90,6 +94,21 @@ TEST_F(RecoveryThrottleTest, StartsACopyAfterTheIntervalOrTheEndOfThePreviousCop
   EXPECT_EQ(std::chrono::round<std::chrono::milliseconds>(start_times[1] - start_times[0]),
             RecoveryThrottle::kStartInterval);
   EXPECT_EQ(std::chrono::round<std::chrono::milliseconds>(start_times[2] - start_times[1]), 20ms);
+}
+
+TEST_F(RecoveryThrottleTest, DividesTheRateByShareWhateverTheRequestSize) {
+  double copied_bytes = 0;
+  double verified_bytes = 0;
+  double scrubbed_bytes = 0;
+  TaskScope tasks(process);
+  tasks.spawn(count_granted_bytes(BackgroundClass::kCopy, 64 << 10, copied_bytes));
+  simulation.run_for(100ms);
+  copied_bytes = 0;
+  tasks.spawn(count_granted_bytes(BackgroundClass::kVerification, 128 << 10, verified_bytes));
+  tasks.spawn(count_granted_bytes(BackgroundClass::kScrub, 32 << 10, scrubbed_bytes));
+  simulation.run_for(200ms);
+  EXPECT_NEAR(copied_bytes / scrubbed_bytes, 12, 0.5);
+  EXPECT_NEAR(verified_bytes / scrubbed_bytes, 3, 0.2);
 }
 
 TEST_F(RecoveryThrottleTest, GrantsLowerPrioritiesFirst) {

@@ -1,25 +1,28 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 
 #include "io/environment.h"
 #include "io/synchronization.h"
 #include "io/task_scope.h"
+#include "target/scheduler/io_price.h"
 
 namespace twinblock {
+
+enum class BackgroundClass : uint8_t { kCopy, kVerification, kScrub };
 
 // R6: the budget of one drive for copy, scrub and verification traffic, as source and as destination. The
 // rate falls while over 1% of the drive's foreground requests are slow, and rises while it is the limit.
 // A request that is due still runs at low priority, so that recovery cannot overload it.
+// The classes that have a backlog divide the rate by their shares.
 class RecoveryThrottle final : private Runnable {
  public:
   static constexpr double kMinimumBytesPerSecond = 64 << 20;
   // The longest wait at low priority, which guarantees progress on a saturated shard.
   static constexpr Duration kMaxDeferral = 8ms;
   static constexpr Duration kStartInterval = 500ms;
-  // The price of a request, and of each run of metadata that it scans, in bytes of data.
-  static constexpr int64_t kRequestCostBytes = 4096;
-  static constexpr int64_t kRunCostBytes = 32;
+  static constexpr std::array<double, 3> kShares = {12, 3, 1};  // By BackgroundClass.
 
   // The ceiling also applies if it is below kMinimumBytesPerSecond.
   explicit RecoveryThrottle(Environment& environment, uint32_t max_mib_per_second = 4096);
@@ -34,10 +37,10 @@ class RecoveryThrottle final : private Runnable {
   // Spaces the starts of the copies to this drive, because each may need a TLS handshake, which occupies both
   // shards for about 2 ms. The next copy starts after kStartInterval, or once `copy_scope` is destroyed.
   Task<> wait_for_start_permit(TaskScope& copy_scope);
-  // Waits for the budget. Lower priorities go first.
-  Task<> acquire(int64_t cost_bytes, uint32_t priority);
+  // Waits for the budget. Within a class, lower priorities go first.
+  Task<> acquire(BackgroundClass io_class, int64_t cost_bytes, uint32_t priority = 0);
   // Corrects an estimated cost. `cost_bytes` may be negative.
-  void consume_budget(int64_t cost_bytes);
+  void consume_budget(BackgroundClass io_class, int64_t cost_bytes);
   double get_bytes_per_second() const { return bytes_per_second_; }
 
  private:
@@ -47,6 +50,13 @@ class RecoveryThrottle final : private Runnable {
     WaitQueue grant;
   };
 
+  struct ClassQueue {
+    IntrusiveList<Request> requests;
+    double virtual_time = 0;  // Its cost so far, divided by its share.
+  };
+
+  // Returns the class with a request that is furthest behind its share, or null.
+  ClassQueue* find_next_class();
   void arm_timer(TimePoint now);
   void run() override;
   void grant_request();
@@ -66,7 +76,8 @@ class RecoveryThrottle final : private Runnable {
   TimePoint window_start_time_;
   TimePoint next_grant_time_;
   TimePoint timer_deadline_;
-  IntrusiveList<Request> requests_;
+  std::array<ClassQueue, kShares.size()> classes_;
+  double virtual_time_ = 0;  // Of the last grant.
   Semaphore start_permit_{environment_, 1};
   Timer timer_{*this};
   Callback grant_callback_{[this] { grant_request(); }};

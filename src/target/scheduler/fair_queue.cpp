@@ -1,8 +1,9 @@
-#include "target/data/fair_queue.h"
+#include "target/scheduler/fair_queue.h"
 
 #include <numeric>
 
 #include "base/simulation_hooks.h"
+#include "target/scheduler/io_price.h"
 
 namespace twinblock {
 namespace {
@@ -14,7 +15,7 @@ constexpr Duration kMaxGrowthLatency = 20ms;
 constexpr uint64_t kMaxLagBytes = 512 << 10;
 constexpr size_t kMaxIdleFlowCount = 16384;
 
-size_t get_cost_bytes(size_t size_bytes) { return kBlockSize + size_bytes; }
+size_t get_cost_bytes(size_t size_bytes) { return get_request_price(size_bytes); }
 
 }  // namespace
 
