@@ -49,3 +49,6 @@ A prototype's model ran each scheme on two mirrors, 100,000 times per fault mix.
   commit's data, both ended together, and the drive was idle while their writes were answered. Only commits of up to 32 KiB overlap now.
 - The simulator no longer caught the switch `r7_unknown_tail`. It had needed a damaged watermark, without which the rule for unproven members covers
   the same case. The switch now omits both.
+- Closed records were exempt from that limit, and the commit latency covered both writes. On a drive of a few MB/s, a record then waited behind the data of
+  three later ones, and the target's window grew with that latency. Three tests of fairness under overload failed. The latency is now that of the first write.
+- Cluster tests took visible data for a stored write. They now wait for its record.

@@ -67,15 +67,18 @@ def list_log_headers(path):
 
 
 def find_log_header(path, block):
-    """Returns the first header of the record that has written `block`."""
-    data_sector = find_offset(path, block) // SECTOR_SIZE
+    """Returns the first header of the record that has written `block`, or None before that record."""
+    if (data_offset := find_offset(path, block)) is None:
+        return None
+    data_sector = data_offset // SECTOR_SIZE
 
     def has_write_entry(header):
         sector = read_bytes(path, header.offset_bytes, SECTOR_SIZE)
         words = (struct.unpack_from("<Q", sector, offset)[0] for offset in range(40, SECTOR_SIZE - 4, 4))
         return any(word >> 20 in (kind << 40 | data_sector for kind in WRITE_ENTRY_KINDS) for word in words)
 
-    return max(filter(has_write_entry, list_log_headers(path)), key=lambda header: header.record_sequence)
+    headers = filter(has_write_entry, list_log_headers(path))
+    return max(headers, key=lambda header: header.record_sequence, default=None)
 
 
 def zero_sectors(path, offsets):

@@ -2,7 +2,7 @@
 
 import nbd
 
-from drive_support import find_offset
+from drive_support import find_log_header
 from frontend_support import connect_nbd
 from harness.machine import wait_until
 from recovery_support import BLOCK_SIZE, make_block
@@ -18,5 +18,5 @@ def write_to_one_mirror(cluster, receiver_id, other_id, block, before_write=lamb
     before_write()
     cluster.network.cut([NODE_HOST, cluster.get_host(receiver_id)], [cluster.get_host(other_id)])
     handle.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(block)), 0)
-    wait_until(lambda: find_offset(cluster.get_drive_path(receiver_id), block), "the write")
+    wait_until(lambda: find_log_header(cluster.get_drive_path(receiver_id), block), "the write")
     return server

@@ -119,7 +119,9 @@ def restore_members_after_resent_write(start_cluster):
     handle.pwrite(OLD_BLOCK, 0)
     cluster.network.cut(["127.5.0.1"], [cluster.get_host(mirror_id)])
     cookie = handle.aio_pwrite(NEW_BLOCK, 0)
-    wait_until(lambda: find_offset(cluster.get_drive_path(former_id), NEW_BLOCK), "the half-written block")
+    wait_until(
+        lambda: find_log_header(cluster.get_drive_path(former_id), NEW_BLOCK), "the half-written block"
+    )
     server.pause()
     cluster.kill(former_id)
     cluster.wait_until_removed(former_id, "data")

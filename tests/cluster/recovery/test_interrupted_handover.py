@@ -1,6 +1,6 @@
 """The last in_sync replica crashes before the handover of its evicted mirror is complete (rule R9)."""
 
-from drive_support import find_offset
+from drive_support import find_log_header
 from frontend_support import connect_nbd
 from harness.machine import wait_until
 from maintenance_support import list_replicas, start_with_one_group, wait_for_target_state
@@ -34,7 +34,7 @@ def read_after_interrupted_handover(start_cluster, open_node, has_new_leader, is
     drop_copied_blocks(cluster)
     start_write(handle, UNSETTLED_BLOCK, BLOCK_SIZE)
     paths = list(map(cluster.get_drive_path, target_ids))
-    wait_until(lambda: all(find_offset(path, UNSETTLED_BLOCK) for path in paths), "the write")
+    wait_until(lambda: all(find_log_header(path, UNSETTLED_BLOCK) for path in paths), "the write")
     server.kill()
     wait_until(lambda: list_replicas(cluster, "syncing"), "the successor", 30)
     (mirror,) = list_replicas(cluster, "in_sync")

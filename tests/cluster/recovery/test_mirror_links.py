@@ -4,7 +4,7 @@ import subprocess
 
 import pytest
 
-from drive_support import find_offset, read_bytes
+from drive_support import find_log_header, find_offset, read_bytes
 from frontend_support import connect_nbd
 from harness.machine import wait_until
 from operations_support import issue_credential, write_client_config
@@ -106,7 +106,7 @@ def test_new_writer_repairs_a_half_write_between_two_cut_targets(start_cluster, 
     cluster.network.cut(["127.5.0.1", cluster.get_host(receiver_id)], [cluster.get_host(missed_id)])
     block = make_block("half", 0)
     handle.aio_pwrite(block, 0)
-    wait_until(lambda: find_offset(cluster.get_drive_path(receiver_id), block), "the half-written block")
+    wait_until(lambda: find_log_header(cluster.get_drive_path(receiver_id), block), "the half-written block")
     server.kill()
     config_path = write_client_config(cluster, issue_credential(cluster, "client", "successor"))
     successor = cluster.serve("data", node="successor", preempt=True, cluster=config_path)

@@ -2,7 +2,7 @@
 
 import pytest
 
-from drive_support import find_offset
+from drive_support import find_log_header
 from half_write_support import NODE_HOST
 from harness.machine import wait_until
 from library_support import EXCLUSIVE, SHARED
@@ -26,7 +26,9 @@ def test_failed_write_does_not_replace_a_later_compare_and_write_of_zeros(start_
         "meta l4proto tcp reject with tcp reset",
     )
     assert volume.write_data(FAILED_BLOCK) == "TIMEOUT"
-    wait_until(lambda: find_offset(cluster.get_drive_path(former_id), FAILED_BLOCK), "the half-written block")
+    wait_until(
+        lambda: find_log_header(cluster.get_drive_path(former_id), FAILED_BLOCK), "the half-written block"
+    )
     cluster.kill(former_id)
     cluster.network.heal()
     cluster.start(only="manager-1")

@@ -9,7 +9,6 @@ import pytest
 
 from drive_support import (
     find_log_header,
-    find_offset,
     list_log_headers,
     read_block,
     read_bytes,
@@ -93,7 +92,7 @@ def test_unacknowledged_write_torn_on_both_mirrors_leaves_a_readable_block(start
     paths = list(map(cluster.get_drive_path, MIRRORS))
     images = [read_bytes(path, 0, 16 * MIB) for path in paths]
     handle.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(make_block("new", 0))), 0)
-    wait_until(lambda: all(find_offset(path, b"new:0;") for path in paths), "the write on both mirrors")
+    wait_until(lambda: all(find_log_header(path, b"new:0;") for path in paths), "the write on both mirrors")
     server.kill()
     cluster.kill(*MIRRORS)
     cluster.erase_commit_counters()

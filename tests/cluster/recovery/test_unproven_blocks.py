@@ -7,7 +7,7 @@ import subprocess
 
 import pytest
 
-from drive_support import find_offset, flip_bit, get_map_page_offset, read_block
+from drive_support import find_log_header, find_offset, flip_bit, get_map_page_offset, read_block
 from frontend_support import connect_nbd
 from half_write_support import NODE_HOST, write_to_one_mirror
 from harness.machine import TWINBLOCK, wait_until
@@ -107,7 +107,9 @@ def test_content_before_a_fenced_half_write_is_accepted(start_cluster):
     # The start of the next commit shows that the first write is durable.
     handle = connect_nbd(server.get_uri())
     start_write(handle, make_block("next", 2), 2 * BLOCK_SIZE)
-    wait_until(lambda: find_offset(cluster.get_drive_path("target-2"), make_block("next", 2)), "the write")
+    wait_until(
+        lambda: find_log_header(cluster.get_drive_path("target-2"), make_block("next", 2)), "the write"
+    )
     cluster.kill("target-2")
     assert server.terminate() == 0
     cluster.kill("target-1")
@@ -322,7 +324,7 @@ def test_content_before_a_corrupt_failed_write_is_accepted(start_cluster):
     )
     path, failed_block = cluster.get_drive_path(holder_id), make_block("failed", 0)
     start_write(handle, failed_block, 0)
-    wait_until(lambda: find_offset(path, failed_block), "the write")
+    wait_until(lambda: find_log_header(path, failed_block), "the write")
     server.kill()
     assert corrupt_pattern(path, failed_block) > 0
     cluster.network.heal()
