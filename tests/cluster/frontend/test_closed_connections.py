@@ -99,7 +99,9 @@ def send_write_and_delay_close(server, proxy, queue):
     queue.send_bytes(queue.encode_command(100, 1, queue.encode_range(0, 2 * BLOCK_SIZE), OLD_BLOCK * 2))
     unread_bytes = 72 + 2 * BLOCK_SIZE
     row = rf":{server.port:04X} \S+ 01 \w+:{unread_bytes:08X} "
-    wait_until(lambda: re.search(row, Path("/proc/net/tcp").read_text()), "the arrival of the command")
+    wait_until(
+        lambda: re.search(row, Path("/proc/thread-self/net/tcp").read_text()), "the arrival of the command"
+    )
     proxy.pause()
     queue.close()
 

@@ -72,7 +72,7 @@ def test_fio_can_restore_the_pattern_of_a_killed_run(cluster, kills_daemon):
 
 
 def read_tcp_table():
-    return Path("/proc/net/tcp").read_text()
+    return Path("/proc/thread-self/net/tcp").read_text()
 
 
 def start_relay(cluster, daemon, program):
