@@ -205,9 +205,10 @@ TEST_F(CommandLogTest, EveryCommandThatChangesSomethingIsLogged) {
   start_cluster();
   const google::protobuf::OneofDescriptor& commands =
       *pb::AdminRequest::descriptor()->FindOneofByName("command");
-  const std::set<std::string> unlogged_names{
-      "get_status",     "list_volumes",        "show_volume",         "list_nodes",      "list_busiest",
-      "plan_rebalance", "show_credential_use", "check_drive_content", "recover_metadata"};
+  const std::set<std::string> unlogged_names{"get_status",      "list_volumes",        "show_volume",
+                                             "list_nodes",      "list_busiest",        "list_slow_requests",
+                                             "plan_rebalance",  "show_credential_use", "check_drive_content",
+                                             "recover_metadata"};
   for (int index = 0; index < commands.field_count(); ++index) {
     const std::string& name = commands.field(index)->name();
     if (unlogged_names.contains(name)) continue;
