@@ -51,3 +51,28 @@ no better. Without a further condition the sleep cost a single client at depth 3
 that client is itself the bottleneck; it now requires the loop to be idle for a third of its time. Whether that removed
 the whole loss is not established: 150k and 166k against 188k and 190k in the two undisturbed pairs, although the client
 no longer slept in one of them.
+
+## With cheap encryption
+
+B3's unstriped layout at depth 15: three runs of 1 s on an idle 32-core AMD EPYC VM. Each row includes those above it, and ran after them.
+
+| Change | Thousand IOPS | p99, µs | The prototype's gain |
+|---|---|---|---|
+| [Own record layer](record-encryption.md) | 446 (390 to 481) | 320 (303 to 352) | |
+| No held flush, and no sleep of 40 µs | 467 (414 to 509) | 311 (287 to 328) | 5.5%, and 18% of p99 |
+| Backoff from the thread's own waits | 453 (452 to 532) | 311 (258 to 311) | 25%, only with load on other cores |
+| Checksum changes | 437 (433 to 464) | 311 (295 to 320) | 2.8% |
+| Send a batch at half of the pipeline | 520 (502 to 535) | 270 (270 to 270) | 3% |
+
+Only the last change is outside the ranges. With one batch, client and target took turns, and each was idle for half of the time.
+
+| Depth 24 | Thousand IOPS | p99, µs |
+|---|---|---|
+| One batch | 579 (558 to 660) | 401 |
+| Two batches (chosen) | 645 (622 to 669) | 336 |
+| Three batches | 588 (545 to 589) | 377 |
+| Two, without polls between flushes | 591 (538 to 627) | 360 |
+
+The backoff used to compare the machine's runnable threads with the loop's affinity mask, so load on other cores stopped the polling.
+Now a loop tolerates 25 ms in its run queue, in which the kernel can move it to a free core. After two such waits it gives way after 3 ms,
+and tries the long wait again every 5 s. The idle VM cannot show that gain.
