@@ -76,3 +76,26 @@ Only the last change is outside the ranges. With one batch, client and target to
 The backoff used to compare the machine's runnable threads with the loop's affinity mask, so load on other cores stopped the polling.
 Now a loop tolerates 25 ms in its run queue, in which the kernel can move it to a free core. After two such waits it gives way after 3 ms,
 and tries the long wait again every 5 s. The idle VM cannot show that gain.
+
+## Distance to the roofline
+
+The roofline is a program with the same sockets, AES-GCM and CRC32C, but no index, versions or fencing. It ran in the same three rounds.
+These figures precede the log without a watermark, the deferred merges and the usage counters.
+
+| | Before these changes | After | Roofline |
+|---|---|---|---|
+| B3's layout, thousand IOPS at p99 in µs | 279 at 606 | 520 at 270 | 961 (929 to 969) at 289 |
+| B4's load on volumes of 1 MiB: p50, µs | 217 (217 to 234) | 107 (104 to 115) | 54 (46 to 59) |
+| Its p99, µs | 1,278 (1,212 to 1,442) | 786 (655 to 1,704) | 147 (125 to 225) |
+
+B3 is at 0.54 of the roofline. At the deployment's load a write still takes 4.15 sends against 4.00, and nothing is left to batch: the roofline
+itself needs 34 µs on the client and 40 µs on the targets.
+
+**The last bottleneck of B4 at full size is the checkpoint, not the sockets.** In one profile of a saturated shard, merging and loading map pages took
+about 25%, sockets 17%, and OpenSSL, since replaced, 14%. One fifth of B4 at three quarters of its rate then had a p50 of 66 µs and a p99 of 4.7 ms, on a busy machine.
+
+- Wrong guess: that long tasks cause this tail. Those over 80 µs added up to about 12 ms in 4 s.
+- The likely cause, from the code: tmpfs transfers complete inline, and the loop polls only once reads exceed writes by 256 KiB. A checkpoint does both
+  equally, so it runs as one chain of short tasks with no poll. That is why the metric is the longest time between polls, and not the longest task.
+- Not adopted yet: time slices of 15 µs for such chains. The only comparison ran on an overloaded machine, and showed nothing.
+- Not adopted yet: rarer yields. With one per 1,000 µs instead of 5, p99 on the small volumes was 770, 442 and 967 µs against 786, 655 and 1,704. It always ran second.
