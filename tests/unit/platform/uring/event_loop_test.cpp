@@ -107,7 +107,7 @@ TEST(PollingPolicyTest, BacksOffOnlyFromACompetitorThatStays) {
     ASSERT_GT(policy.get_spin_time(now, true), 0ns);
   }
   policy.record_preemption(now, 26ms);
-  EXPECT_EQ(policy.get_spin_time(now + 20ms), 0ns);
+  EXPECT_EQ(policy.get_spin_time(now + 10ms, true), 0ns);
   EXPECT_GT(policy.get_spin_time(now + 20ms, true), 0ns);
   int spinning_count = 0;
   for (; now < TimePoint(1h + 11s); now += 4ms) {
