@@ -60,7 +60,7 @@ def copy_sparse_file(source_path, destination_path):
 
 def corrupt_pattern(drive_path, pattern):
     """Changes the first byte of each occurrence of `pattern` in the file, and returns their number."""
-    occurrence_count = 0
+    offsets = []
     with open(drive_path, "r+b") as file, mmap.mmap(file.fileno(), 0) as content:
         end = 0
         # Reading a hole through the mapping would allocate it.
@@ -69,9 +69,12 @@ def corrupt_pattern(drive_path, pattern):
                 start = os.lseek(file.fileno(), end, os.SEEK_DATA)
                 end = os.lseek(file.fileno(), start, os.SEEK_HOLE)
                 while (start := content.find(pattern, start, end)) >= 0:
-                    content[start] ^= 1
-                    occurrence_count += 1
-    return occurrence_count
+                    offsets.append(start)
+                    start += 1
+        # Only after the search, which would otherwise also find the copy that a repair writes meanwhile.
+        for offset in offsets:
+            content[offset] ^= 1
+    return len(offsets)
 
 
 def get_received_bytes(cluster, target_id):
