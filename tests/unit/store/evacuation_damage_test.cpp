@@ -124,6 +124,26 @@ TEST_F(ConvertedZonesTest, UnreadableBlocksCanBeRestored) {
   EXPECT_TRUE(try_write({1, kDamageStride / 2, 13}).is_ok());
 }
 
+TEST_F(ConvertedZonesTest, OverwritesWaitForRepairs) {
+  const auto overwrite_blocks = [](BlockStore& destination, uint32_t end_block) -> Task<> {
+    for (uint32_t block = 1; block + kDamageStride < end_block; block += kDamageStride) {
+      const WriteRequest request(block, kDamageStride / 2, 11);
+      EXPECT_TRUE((co_await destination.write(kSegment, to_span(request.runs), request.data, {})).is_ok())
+          << block;
+    }
+  };
+  TaskScope tasks(process);
+  tasks.spawn(overwrite_blocks(*store, block_count));
+  size_t repair_count = 0;
+  while (!tasks.is_empty()) {
+    simulation.run_for(100ms);
+    if (!store->get_statistics().is_awaiting_repairs) continue;
+    for (const BlockRange& block : store->list_damaged_blocks({}, block_count))
+      repair_count += try_write({block.first_block, 1, 10}, kSegment, WriteClass::kRepair).is_ok() ? 1 : 0;
+  }
+  EXPECT_GT(repair_count, 0U);
+}
+
 TEST_F(ExhaustedZonesTest, UnreadableBlocksLeaveSpaceForOverwritesOnAFullDrive) {
   EXPECT_TRUE(overwrite_intact_blocks(11).is_ok());
 }

@@ -70,6 +70,43 @@ TEST_F(InterruptedCommitTest, TornWriteAboveTheWatermarkOfVersion2IsDropped) {
   }
 }
 
+TEST_F(InterruptedCommitTest, ZeroedRecordBelowTheWatermarkOfVersion2IsAnUnknownTail) {
+  load_image(*this, "1.1.0", "two_writes");
+  for (const uint64_t offset_bytes : find_headers(1, 2))
+    disk->write_bytes(offset_bytes, std::array<std::byte, kSectorSize>{});
+  restart();
+  restart();
+  EXPECT_TRUE(has_block(0, 1));
+  EXPECT_EQ(store->get_statistics().discarded_record_count, 1U);
+}
+
+TEST_F(InterruptedCommitTest, UnknownTailOfVersion2IsRestoredAfterTheConversion) {
+  load_image(*this, "1.1.0", "two_writes");
+  const std::vector<uint64_t> offsets = find_headers(1, 2);
+  for (int count = 0; count < 2; ++count) {
+    stop();
+    for (const uint64_t offset_bytes : offsets) disk->flip_bit(offset_bytes);
+    restart();
+  }
+  ASSERT_TRUE(read(1).runs.empty());
+  EXPECT_TRUE(
+      simulation.run_task(store->restore_unknown_tail([](const SegmentId&) { return TailAction::kApply; }))
+          .is_ok());
+  EXPECT_TRUE(has_block(1, 2));
+}
+
+TEST_F(InterruptedCommitTest, ConversionOfVersion2NeedsOneCopyOfEachHeader) {
+  for (const uint32_t block : {0, 1}) {
+    for (const size_t copy_index : {0, 1}) {
+      load_image(*this, "1.1.0", "two_writes");
+      disk->make_unreadable(find_headers(block, block + 1).at(copy_index));
+      restart();
+      EXPECT_TRUE(has_block(0, 1) && has_block(1, 2));
+      EXPECT_EQ(store->get_statistics().discarded_record_count, 0U);
+    }
+  }
+}
+
 // One write follows the other, so the acknowledged ones are a prefix.
 TEST(InterruptedCommit, PowerLossAndDamageNeverUndoAnAcknowledgedWriteSilently) {
   for (const uint32_t unit_bytes : {kSectorSize, kBlockSize}) {

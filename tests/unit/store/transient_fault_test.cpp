@@ -52,7 +52,7 @@ TEST_F(TransientFaultTest, OneBadReadOfTheLastCommitAtAStartLosesNothing) {
 TEST_F(TransientFaultTest, SeveralBadReadsOfTheLastCommitAtAStartLoseNothing) {
   write({0, 1, 10});
   for (const uint64_t offset_bytes : {find_first_block(), find_headers(0, 10)[0]}) {
-    disk->flip_bit(find_headers(0, 10).at(1));
+    if (offset_bytes != find_first_block()) disk->flip_bit(find_headers(0, 10).at(1));
     misread(offset_bytes, offset_bytes == find_first_block() ? 4 : 5);
     restart();
     EXPECT_EQ(disk->faults.misread_count, 0U);
@@ -91,6 +91,7 @@ TEST_F(TransientFaultTest, EvacuationKeepsABlockThatItCannotRead) {
   misread(find_first_block(), UINT32_MAX);
   evacuate_zones();
   ASSERT_LT(disk->faults.misread_count, UINT32_MAX);
+  EXPECT_FALSE(store->list_damaged_blocks({}, 1).empty());
   restart();
   write({0, 4096, 14, kRunZero}, kOtherSegment);
   for (uint64_t version = 15; version < 150; ++version) write({0, 64, version}, kOtherSegment);
