@@ -27,7 +27,8 @@ GIB = 1 << 30
 
 
 def test_discard_of_an_empty_thin_volume_fits(start_cluster):
-    cluster = start_cluster(targets=2, drive_size="32M", overcommit=1_000_000)
+    # Each discard leaves one extent in each group. With 19 groups, those take 84% of the capacity.
+    cluster = start_cluster(targets=2, drive_size="32M", overcommit=1_000_000, groups_per_volume=19)
     handle = connect_nbd(cluster.serve(cluster.create_volume("thin", "16T")).get_uri())
     offsets = range(0, handle.get_size(), 2 * GIB)
     for offset in offsets:
