@@ -1439,3 +1439,9 @@ at depth 1; on tmpfs 234,000 instead of 241,000, and 43 instead of 37 µs.
 
 If a drive loses the completed write of the watermark and also corrupts that record, the commit is rolled back without a trace.
 Drives keep the earlier behaviour at feature level 1.
+
+## A salvage from a confirmed former replica did not keep the returning complete one
+
+A model found it by reading. Only a confirmed member made an epoch unverified, but a salvage also relies on the confirmation of a former replica or of a
+received interval. If that drive was an image, the complete replica had the only copy of some writes, and was deleted or rebuilt on its return.
+Such a salvage now lists the epochs from that history on. The test is `FormerReplicaTest.SalvageFromAConfirmedOneKeepsTheReturningCompleteReplica`.

@@ -16,35 +16,58 @@ bool is_absent_member(const ReplicaAssignment& assignment, const pb::GroupRecord
   return assignment.is_member() && find_replica(next, assignment.drive->get_uuid()) == nullptr;
 }
 
+bool is_only_confirmed(const Drive& drive, uint64_t incarnation) {
+  return is_confirmed(drive, incarnation) && !is_witnessed(drive, incarnation);
+}
+
 bool relies_on_confirmation(const Group& group, const pb::GroupRecord& next) {
   bool has_confirmed_source = false;
   for (const pb::Replica& replica : next.replicas()) {
     const ReplicaAssignment& source = *group.find_assignment(replica.drive_uuid());
-    const auto is_only_confirmed = [&](uint64_t incarnation) {
-      return is_confirmed(*source.drive, incarnation) && !is_witnessed(*source.drive, incarnation);
-    };
     if (source.is_merge_source()) {
       const uint64_t incarnation = get_serving_incarnation(group, source);
       // Every member has received every write of the epoch.
       if (is_witnessed(*source.drive, incarnation) && !source.stored->is_damaged()) return false;
-      has_confirmed_source |= is_only_confirmed(incarnation);
+      has_confirmed_source |= is_only_confirmed(*source.drive, incarnation);
     }
   }
   return has_confirmed_source;
+}
+
+// R5: a salvage also relies on the earlier epochs of its sources. Returns the lowest epoch in which a replica
+// may have left with a write that a source has only by confirmation.
+std::optional<uint32_t> find_confirmed_history(const Group& group, const pb::GroupRecord& next) {
+  if (next.phase() != pb::GROUP_PHASE_SALVAGING) return std::nullopt;
+  const bool is_repeated = group.get_active().phase() == pb::GROUP_PHASE_SALVAGING;
+  std::optional<uint32_t> first_epoch;
+  for (const pb::Replica& replica : next.replicas()) {
+    const ReplicaAssignment& source = *group.find_assignment(replica.drive_uuid());
+    if (group.is_eligible(source) || (is_repeated && source.replica != nullptr)) continue;
+    const auto add_epoch = [&](uint32_t epoch, uint64_t incarnation) {
+      if (epoch != 0 && is_only_confirmed(*source.drive, incarnation))
+        first_epoch = std::min(first_epoch.value_or(epoch), epoch);
+    };
+    add_epoch(source.stored->complete_through_epoch(), source.stored->complete_incarnation());
+    for (const pb::ReceivedInterval* interval : list_bridging_intervals(group, source))
+      add_epoch(interval->epochs().first_epoch(), interval->incarnation());
+  }
+  return first_epoch;
 }
 
 }  // namespace
 
 void add_unverified_epochs(const Group& group, pb::GroupRecord& next) {
   auto& intervals = *next.mutable_unverified_epochs() = group.get_active().unverified_epochs();
-  if (!group.has_data() || group.is_served_alone() || !relies_on_confirmation(group, next)) return;
+  if (!group.has_data()) return;
+  const std::optional<uint32_t> first_epoch = find_confirmed_history(group, next);
+  if (!first_epoch && (group.is_served_alone() || !relies_on_confirmation(group, next))) return;
   if (intervals.size() >= kMaxIntervalCount) {
     // A wider interval only keeps more replicas.
-    intervals[1].set_first_epoch(intervals[0].first_epoch());
+    intervals[1].set_first_epoch(std::min(intervals[0].first_epoch(), intervals[1].first_epoch()));
     intervals.erase(intervals.begin());
   }
   pb::EpochInterval& interval = *intervals.Add();
-  interval.set_first_epoch(group.get_active().epoch());
+  interval.set_first_epoch(std::min(first_epoch.value_or(UINT32_MAX), group.get_active().epoch()));
   interval.set_last_epoch(next.epoch() - 1);
 }
 

@@ -57,6 +57,26 @@ TEST_F(FormerReplicaTest, ProvesNothingWithoutAWitness) {
   EXPECT_EQ(get_group().replicas(2).complete_through_epoch(), 0);
 }
 
+// M6: the confirmed drive may be an image that lacks writes of the returning replica.
+TEST_F(FormerReplicaTest, SalvageFromAConfirmedOneKeepsTheReturningCompleteReplica) {
+  set_copies_completing(false);
+  first->lose_power();
+  simulation.run_for(3s);
+  const uint32_t epoch = get_group().epoch();
+  second->crash();
+  simulation.run_for(3s);
+  first->start();
+  simulation.run_for(70s);
+  expect_admin("confirm_drives {}");
+  set_copies_completing(true);
+  expect_admin(fmt::format("salvage_volume {{ name: 'v' assumed_lost: '{}' }}", second->name));
+  ASSERT_TRUE(complete_copies());
+  second->start();
+  simulation.run_for(120s);
+  ASSERT_EQ(second->count_replicas(), 1);
+  EXPECT_EQ(second->drives[0].replicas.begin()->second.installed_epoch(), epoch);
+}
+
 TEST_F(FormerReplicaTest, DisplacesAMemberOnItsOwnTarget) {
   add_drive_to_first_target();
   report_unreadable_block();
