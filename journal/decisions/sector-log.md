@@ -52,3 +52,5 @@ A prototype's model ran each scheme on two mirrors, 100,000 times per fault mix.
 - Closed records were exempt from that limit, and the commit latency covered both writes. On a drive of a few MB/s, a record then waited behind the data of
   three later ones, and the target's window grew with that latency. Three tests of fairness under overload failed. The latency is now that of the first write.
 - Cluster tests took visible data for a stored write. They now wait for its record.
+- The simulator's oracle found corrupted blocks by opening the drive at the time of the fault. It missed data whose record was not yet written, and then
+  rejected the torn block that R7 requires after a total power loss. It now also matches the checksum of the page that the fault has hit.

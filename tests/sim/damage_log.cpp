@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "base/checksum.h"
 #include "protocol/group_record.h"
 #include "protocol/volume_layout.h"
 
@@ -185,6 +186,16 @@ void DamageLog::record_damage(DamageKind kind, const Disk& previous_disk, const 
     if ((kind == DamageKind::kCorruption || kind == DamageKind::kZeroing) && !image.can_open &&
         !is_block_unchanged(disk, previous_disk, offset_bytes))
       event.corrupted_blocks.insert(block);
+  }
+  if (kind == DamageKind::kCorruption || kind == DamageKind::kZeroing) {
+    std::vector<uint64_t> offsets(disk.get_unreadable_offsets().begin(), disk.get_unreadable_offsets().end());
+    std::ranges::set_difference(disk.list_written_pages(), disk.list_unchanged_pages(previous_disk),
+                                std::back_inserter(offsets));
+    std::array<std::byte, kBlockSize> page{};
+    for (const uint64_t offset_bytes : offsets) {
+      previous_disk.read_bytes(offset_bytes / kBlockSize * kBlockSize, page);
+      event.page_checksums.insert(compute_crc32c(page));
+    }
   }
   // A zeroed header can hide the unknown tail that an earlier fault has left.
   const bool hides_unknown_tail = kind == DamageKind::kZeroing && has_damage(event.drive_uuid) &&
@@ -419,14 +430,24 @@ std::optional<Version> DamageLog::find_highest_version(const BlockRange& block) 
   return version;
 }
 
-bool DamageLog::was_corrupted(const BlockRange& block) const {
+bool DamageLog::was_corrupted(const BlockRange& block) {
+  // Data precedes its log record, so the image of an event can lack the write whose data it has hit.
+  const auto has_hit_stored_data = [&](const Event& event) {
+    return std::ranges::any_of(find_disks(event.drive_uuid), [&](const AttachedDisk& attached_disk) {
+      const DriveImage& image = get_image(*attached_disk.disk);
+      const auto run = image.runs.find(block);
+      return run != image.runs.end() && run->second.has_flag(kRunDamaged) &&
+             event.page_checksums.contains(run->second.checksum);
+    });
+  };
   return std::ranges::any_of(events_, [&](const Event& event) {
     // The image omits a commit whose log entries were hit, but a running target can still checkpoint them.
     const bool is_commit_damaged =
         event.kind != DamageKind::kRestore && shows_older_version(event.image, event.previous_image, block);
     return event.kind != DamageKind::kErasure &&
            find_serving_replica(block.segment.group_id, event.drive_uuid) != nullptr &&
-           (!event.image.can_open || !event.image.is_intact(block) || is_commit_damaged);
+           (!event.image.can_open || !event.image.is_intact(block) || is_commit_damaged ||
+            has_hit_stored_data(event));
   });
 }
 
