@@ -1,8 +1,8 @@
 # Review of the checks that changed with the sector log
 
 The reviewer is a model that wrote none of the changes. It read each edit and deletion in `tests`, `model`, `bench` and `src/tools/history` from
-313ed5ca to b3287e4a, and those of 4f0e4a2c, f3a065d5, a888bb4a and 36f11ee4. It built and ran nothing, so it has tested no fix. It
-opened new test files only to find moved assertions. `model` did not change. It found no defect of the product.
+313ed5ca to 109bda0d, and those of 4f0e4a2c, f3a065d5, a888bb4a and 36f11ee4. It built and ran nothing, so it has tested no fix. It
+opened new test files only to find moved assertions. `model` did not change. It found no data loss or wrong answer.
 
 ## Weaker
 
@@ -17,6 +17,7 @@ opened new test files only to find moved assertions. `model` did not change. It 
 | The same (f3a065d5) | It obeys every request to fence, and restarts targets after any failed fence. | Require a failed attach or detach, and for the restart a pending metadata recovery. | Open |
 | `RecoveryRefusesTwoVolumesWithOneId` (45786afc) | It replaces a cluster test that also recovered one of the volumes. | Recover with one side stopped. | Open |
 | `simulator.iops_limit_removal` | New faults have changed its seed's run, and nothing asserts that it reaches the refused removal. | Require a coverage mark. | Open |
+| `test_discard_of_an_empty_thin_volume_fits` (9410f1aa) | It now sets 19 groups. The default layout has grown to 24, whose discards exceed the drive of 32 MiB. | Keep the default as an expected failure, or restore its group count. | Open |
 
 ## Accepted, although they admit more
 
