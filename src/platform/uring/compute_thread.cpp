@@ -14,6 +14,10 @@ namespace {
 // both wait for the running jobs of all threads, and no further one starts.
 std::atomic<int> pause_count;
 std::atomic<int> running_job_count;
+// A program with one thread of its own may fork. ThreadSanitizer ends the child of a process with several
+// threads if it starts one, so a child that has lost a compute thread starts none.
+std::atomic<int> thread_count;
+bool has_lost_thread = false;
 
 void pause_jobs() {
   ++pause_count;
@@ -22,7 +26,10 @@ void pause_jobs() {
 
 void resume_jobs() { --pause_count; }
 
-void reset_after_fork() { pause_count = running_job_count = 0; }
+void reset_after_fork() {
+  pause_count = running_job_count = 0;
+  has_lost_thread = thread_count > 0;
+}
 
 }  // namespace
 
@@ -48,6 +55,7 @@ Task<> ComputeThread::run_computation(std::function<void()> function) {
 }
 
 bool ComputeThread::try_start_thread() {
+  if (has_lost_thread) return false;
   static const bool kHasHandlers =
       pthread_atfork(pause_jobs, resume_jobs, reset_after_fork) == 0 && std::atexit(pause_jobs) == 0;
   TWINBLOCK_CHECK(kHasHandlers);
@@ -57,7 +65,11 @@ bool ComputeThread::try_start_thread() {
   sigfillset(&all_signals);
   pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals);
   try {
-    thread_ = std::jthread([this](const std::stop_token& stop_token) { run_jobs(stop_token); });
+    thread_ = std::jthread([this](const std::stop_token& stop_token) {
+      run_jobs(stop_token);
+      --thread_count;
+    });
+    ++thread_count;
   } catch (const std::system_error&) {
     thread_ = {};
   }
