@@ -45,7 +45,7 @@ double get_mean_load(const ClusterState& state) {
   return total_load / static_cast<double>(std::max<size_t>(state.placeable_drives.size(), 1));
 }
 
-RebalancePlanner::RebalancePlanner(const ClusterState& state, Placement& placement, double fill_threshold)
+RebalancePlanner::RebalancePlanner(ClusterState& state, Placement& placement, double fill_threshold)
     : state_(state),
       placement_(placement),
       fill_threshold_(fill_threshold),

@@ -23,7 +23,7 @@ double get_mean_load(const ClusterState& state);
 class RebalancePlanner {
  public:
   // No move takes a drive above the used fraction `fill_threshold`, unless it separates two racks.
-  RebalancePlanner(const ClusterState& state, Placement& placement, double fill_threshold);
+  RebalancePlanner(ClusterState& state, Placement& placement, double fill_threshold);
 
   // Of the moves from `source` that improve the balance, the one that concentrates volumes least. Each lowers
   // the sum of the squared loads or the number of shared racks, so a rebalance ends.
@@ -38,7 +38,7 @@ class RebalancePlanner {
   std::optional<double> compute_move_cost(const Group& group, const Drive& source,
                                           const Drive& destination) const;
 
-  const ClusterState& state_;
+  ClusterState& state_;
   Placement& placement_;
   double fill_threshold_;
   double load_tolerance_;

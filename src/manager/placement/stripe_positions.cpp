@@ -30,7 +30,7 @@ std::vector<const Volume*> sample_volumes(const Group& group) {
   return volumes;
 }
 
-std::vector<Group*> list_position_groups(const ClusterState& state, const Volume& volume, const Group& group,
+std::vector<Group*> list_position_groups(ClusterState& state, const Volume& volume, const Group& group,
                                          const DriveList& drives) {
   TWINBLOCK_CHECK(!drives.empty());
   const auto& extents = volume.get_record().extents();
@@ -45,16 +45,15 @@ std::vector<Group*> list_position_groups(const ClusterState& state, const Volume
   std::vector<Group*> groups;
   for (const pb::VolumeExtent& extent : extents) {
     for (int index = position; index < extent.group_ids_size(); index += width) {
-      const auto entry = drives.front()->groups.find(GroupId{extent.group_ids(index)});
-      if (entry != drives.front()->groups.end() && entry->second != &group &&
-          is_allocated_on(*entry->second, drives) && std::ranges::count(groups, entry->second) == 0)
-        groups.push_back(entry->second);
+      Group* other = state.find_group(extent.group_ids(index));
+      if (other != &group && is_allocated_on(*other, drives) && std::ranges::count(groups, other) == 0)
+        groups.push_back(other);
     }
   }
   return groups;
 }
 
-std::vector<Group*> list_inseparable_groups(const ClusterState& state, Group& group) {
+std::vector<Group*> list_inseparable_groups(ClusterState& state, Group& group) {
   const DriveList drives = list_allocated_drives(group);
   std::vector<Group*> groups = {&group};
   for (size_t index = 0; index < groups.size(); ++index) {

@@ -18,9 +18,9 @@ std::vector<const Volume*> sample_volumes(const Group& group);
 
 // The other groups on all of `drives` that share a stripe position of `volume` with `group`.
 // Precondition: `drives` is not empty.
-std::vector<Group*> list_position_groups(const ClusterState& state, const Volume& volume, const Group& group,
+std::vector<Group*> list_position_groups(ClusterState& state, const Volume& volume, const Group& group,
                                          const DriveList& drives);
 // `group`, and the groups that must move with it to keep the stripe widths that users have set.
-std::vector<Group*> list_inseparable_groups(const ClusterState& state, Group& group);
+std::vector<Group*> list_inseparable_groups(ClusterState& state, Group& group);
 
 }  // namespace twinblock::manager
