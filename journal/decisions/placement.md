@@ -77,3 +77,15 @@ does nothing for a full cluster. The cost is that four drives of a half-full tar
 
 A move needs a destination on another target, because source and destination are both replicas while it runs. A
 cluster with only as many targets as copies cannot drain a drive.
+`cluster rebalance` now fails and says so. Dropping the source first was not built, because the group would have one complete copy during each move.
+
+## Growth
+
+| Defect | Cause | Change |
+|---|---|---|
+| A ninth target got all 8 groups of some volumes. | Each drive gave up its groups in order of size and id, and groups of similar age hold the same volumes. | A drive gives up the group whose volumes use the destination least. In `NewTargetGetsItsShareOfEachVolume` no volume exceeds 3. |
+| An 8 GiB target beside four of 1 GiB blocked all provisioning. | Every drive reserved the largest target's fraction, 2/3, and the large one needs the small ones as mirrors. | Drives reserve the fraction of the second largest, and one sum over the pool covers the largest. With two large targets that mirror each other, the small ones still cannot absorb either. |
+| A misspelled rack filled to 98%. | Moves that separate racks ignored the reserve. | They keep it. |
+
+The first `--dry-run` split stripe positions and listed needless moves. It found a position's groups through the drive's assignments, which a
+simulated move does not change.

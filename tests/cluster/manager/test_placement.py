@@ -62,7 +62,7 @@ def test_rebalance_follows_its_dry_run_and_keeps_the_stripe_width(start_cluster)
 
     assert "would move" in cluster.run("cluster", "rebalance", dry_run=True).stdout
     plan = json.loads(cluster.run("cluster", "rebalance", "--dry-run", "--json").stdout)
-    assert {move["destination_target"] for move in plan["moves"]} >= {"target-3", "target-4"}
+    assert {move["destination_target"] for move in plan["moves"]} == {"target-3", "target-4"}
     assert set().union(*map(list_targets, names)) == {"target-1", "target-2"}
     assert "no rebalance is running" in cluster.run("cluster", "rebalance", cancel=True).stdout
 
