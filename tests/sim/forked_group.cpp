@@ -292,7 +292,9 @@ class ForkedGroup final : public Extension {
       end_attachments();
       status = run_command(request);
     }
-    if (status.get_message().find("--accept-mixed-volumes") != std::string::npos) {
+    // A mixture needs two groups, so any other refusal is a violation.
+    if (damage_.get_active_records().size() > 1 &&
+        status.get_message().find("--accept-mixed-volumes") != std::string::npos) {
       recovery.set_accept_mixed_volumes(true);
       status = run_command(request);
     }

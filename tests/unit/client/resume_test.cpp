@@ -16,7 +16,8 @@ class PartialResumeTest : public ClientTest {
     for (int extent_count = 1; paused_targets_.size() < 2; ++extent_count) {
       ASSERT_LT(extent_count, 16);
       pb::UpdateVolume update;
-      update.set_size_bytes(size_bytes_ *= 2);
+      // Nearly a full group. After four of those, a volume continues on other drives.
+      update.set_size_bytes(size_bytes_ += uint64_t{700} << 30);
       update_volume(update);
       const pb::AdminReply volume = show_volume();
       const auto group =
