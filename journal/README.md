@@ -9,18 +9,25 @@ One file for each design decision, with its options, figures and failed attempts
 - [Block locks under contention](decisions/block-locks.md)
 - [Per-block versions in place of locks and dirty bits](decisions/block-versions.md)
 - [Which wrong answers no implementation can avoid](decisions/boundaries.md)
+- [Bounded pairing](decisions/bounded-pairing.md)
 - [Connections, timeouts and pauses in the client](decisions/client-connections.md)
 - [The client as a witness, and data protocol 2](decisions/client-witness.md)
 - [Clones of a whole target, and what a metadata loss forgot](decisions/cloned-targets.md)
 - [The cost of a change in the control plane](decisions/control-plane-cost.md)
+- [Paced checkpoints and deferred extents](decisions/deferred-extents.md)
 - [Latency at the deployment's shape](decisions/deployment-latency.md)
+- [Data goes straight to a free slot](decisions/direct-slots.md)
 - [Drives that returned after a forced recovery and a salvage replaced newer writes](decisions/diverged-groups.md)
 - [Cancelling IO on a hung drive](decisions/drive-cancellation.md)
 - [A drive's lease does not expire](decisions/drive-leases.md)
 - [Replacing a drive in a running target](decisions/drive-reload.md)
+- [Background work of a target](decisions/drive-scheduler.md)
 - [Leader election and commits on etcd](decisions/etcd-election.md)
 - [Exhaustive model](decisions/exhaustive-model.md)
+- [The stall of a failover at the deployment's load](decisions/failover-latency.md)
 - [Failure detection](decisions/failure-detection.md)
+- [A mirror that was absent at a confirmation is kept](decisions/false-confirmations.md)
+- [Fetch-and-add for shared logs](decisions/fetch-and-add.md)
 - [Restarting the node daemon under a kernel that retries](decisions/front-end-restarts.md)
 - [Speed of the socket front ends](decisions/front-end-speed.md)
 - [Testing the front ends](decisions/front-end-tests.md)
@@ -28,6 +35,7 @@ One file for each design decision, with its options, figures and failed attempts
 - [Merges into a full drive, and other recoveries that never ended](decisions/full-drive-merges.md)
 - [Benchmarks at full size](decisions/full-size-benchmarks.md)
 - [History checker](decisions/history-checker.md)
+- [Reissued ids and mixed histories](decisions/ids-and-mixed-histories.md)
 - [Restores that look like a power loss](decisions/indistinguishable-restores.md)
 - [IO submission](decisions/io-submission.md)
 - [IO timeouts beyond 10 s](decisions/io-timeout.md)
@@ -36,6 +44,7 @@ One file for each design decision, with its options, figures and failed attempts
 - [Extending the library's API](decisions/library-api.md)
 - [Fork and exit in the library](decisions/library-lifetime.md)
 - [The library on patterns other than the main job](decisions/library-patterns.md)
+- [Revoking the block lock of a stopped node](decisions/lock-revocation.md)
 - [Limits that a cluster reaches with time](decisions/long-running-clusters.md)
 - [Blocks that no replica can prove current](decisions/lost-blocks.md)
 - [Restoring lost blocks from the page of any mirror](decisions/lost-pages.md)
@@ -49,6 +58,7 @@ One file for each design decision, with its options, figures and failed attempts
 - [Placement](decisions/placement.md)
 - [A salvage that destroys nothing](decisions/preserved-versions.md)
 - [Which unsettled writes a salvage may keep](decisions/received-versions.md)
+- [Encrypting and checksumming a block](decisions/record-encryption.md)
 - [Recorded deletions and the owner of the metadata](decisions/recorded-deletions.md)
 - [Comparing and throttling in the copy](decisions/recovery-copy.md)
 - [Storms that feed themselves](decisions/request-storms.md)
@@ -59,6 +69,7 @@ One file for each design decision, with its options, figures and failed attempts
 - [Refusing a revoked manager from the start](decisions/revocations.md)
 - [Safe defaults, and checks that can fail](decisions/safe-defaults.md)
 - [Running the full deployment](decisions/scale-test.md)
+- [A log of self-describing sectors, with ordered commits](decisions/sector-log.md)
 - [Shared writes: token round, seal or one round trip](decisions/shared-writes.md)
 - [Logs, DNS and peers that do not read](decisions/side-channels.md)
 - [The front ends in the simulator](decisions/simulated-front-ends.md)
@@ -66,16 +77,21 @@ One file for each design decision, with its options, figures and failed attempts
 - [A simulator oracle without exemptions](decisions/simulator-oracle.md)
 - [Cluster simulator](decisions/simulator.md)
 - [An optional wait after a site reboot](decisions/site-reboot-confirmation.md)
+- [Slow requests](decisions/slow-requests.md)
 - [Slow targets and partial partitions](decisions/slow-targets.md)
 - [Space with overcommit](decisions/space.md)
 - [Store layout](decisions/store-layout.md)
+- [One mutation path in the store](decisions/store-mutation-path.md)
 - [Store write path and background work](decisions/store-write-path.md)
+- [Stripe width and affinity](decisions/stripe-width.md)
 - [Live upgrades from the previous release only](decisions/supported-upgrades.md)
 - [Admission, gates and flow control in the target](decisions/target-admission.md)
 - [The duration of `scripts/test`](decisions/test-duration.md)
 - [Damaged last commits and unreadable blocks](decisions/torn-blocks.md)
+- [Rename and undelete](decisions/undelete.md)
 - [Lost commits, old metadata and other undetectable faults](decisions/undetectable-faults.md)
 - [Version lists and received versions in drive format 3](decisions/version-lists.md)
+- [Volumes and resizes that only one history has](decisions/volumes-of-one-history.md)
 - [Waiting and batching](decisions/waiting-and-batching.md)
 - [Where a write spends its time](decisions/write-path-profile.md)
 
@@ -99,6 +115,7 @@ One file for each component, and one section for each defect: symptom, cause, fi
 Reviews, simulator searches and measurements, with what they found.
 
 - [Review of the checks that changed for 1.2.0](checks/changed-checks-1.2.0.md)
+- [Review of the checks that changed with the sector log](checks/changed-checks-sector-log.md)
 - [Review of the checks' exemptions](checks/exemption-review.md)
 - [The search for a clean million seeds](checks/failing-seeds.md)
 - [Independent check of drive format 3, salvage and the upgrade from 1.1.0](checks/format-3-and-salvage.md)
