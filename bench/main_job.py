@@ -96,7 +96,7 @@ def measure_peak(settings: Settings) -> Json:
 
 
 def measure_stripe_widths(settings: Settings) -> Json:
-    """For each stripe width: B3, and one hot volume on modelled NVMe. Then skewed volumes with an affinity."""
+    """For each stripe width: B3 and one hot volume on modelled NVMe. Then skewed volumes with an affinity."""
     flags = f"--targets 2 --drives {PEAK_DRIVE_COUNT} --shards {PEAK_DRIVE_COUNT} --drive-size 1G"
     names = "best_iops p99_us sends_per_write"
     widths = (1, 2, 4, 8)
