@@ -265,3 +265,14 @@ A seed replays only at its commit. The suffix D stands for `--destroy-data`.
 | 75008851 | 06ca9771 | G5 | Product bug. An NVMe read that a planned restart had held failed after 10.19 s, because its timeout ended at a 250 ms tick. | the last tick now ends at the timeout; not replayed |
 | 72012770D | 06ca9771 | continuity | Product limit, as 21500108303D. A discard that followed the restart by 0.3 s timed out after 8.75 s. | open; `KnownIssueOfHeldInput` |
 | 30000009171, 30000047406, 30000064096, 30000087214, 31000008167D, 31000030538D, 31000033774D, 31000040852D, 31000047739D, 31000062117D, 31000064046D, 31000076488D, 31000087708D, 31000090637D | 34fd9764 | R12 | Product bug. A salvage filed an acknowledged version as dropped by a fence, so no acceptance could return it. The version was unsettled on its source, usually a restored image, and older than the reports from which it was absent. Eight were traced; the others have the same message. | fixed in 43f5d0fe; all pass at 34fd9764 with only that fix; `PreservedVersionsTest.Report*` |
+
+## Batches around the sector log
+
+| Code | Seeds | Failures |
+|---|---|---|
+| Before direct slots, with the check of block status | 20,000 new, of which 8,000 with `--destroy-data` | None |
+| 9321f6d0, with the sector log | 12,000 new, of which 5,000 with `--destroy-data`; and seeds 1 to 32,000 | Two |
+
+- **1261:** the oracle missed the corruption of data whose record was not yet written. The block rightly waited for an operator. Fixed in 109bda0d.
+- **6100492:** a former replica rejoined during an acceptance, and repaired an unreadable block with its acknowledged write. The checker expects each block that
+  becomes readable to be listed as accepted. That is the checker's mistake, and it is not fixed.
