@@ -43,6 +43,26 @@ A second series compared 1.1.0 with `a619c89f`, which adds version lists, the lo
 inside the ranges. B4's p99 was 46 ms (34 to 51) against 26 (23 to 44), and its p50 9.2 ms (4.6 to 19) against 0.75 (0.59 to 4.6). B4 runs near saturation, so a few
 percent of CPU time could explain that. The host also took more time from each of those three runs. No profile has separated the two.
 
+## After the work on speed
+
+A third series of three alternating quick runs, on a 32-core AMD EPYC VM. `22d832b3` has its own record layer, two batches per pipeline, the log without
+a watermark, deferred merges, the drive scheduler, usage counters and the faster failover. This series does not separate their gains. Each run is listed.
+
+| | 1.1.0 | `22d832b3` |
+|---|---|---|
+| B3 unstriped, thousand IOPS | 347, 272, 258 | 539, 574, 630 |
+| B3 two thirds full | 272, 203, 330 | 377, 568, 596 |
+| B3 default striping | 117, 110, 121 | 231, 256, 254 |
+| B4 p50, µs | 9,962, 4,456, 1,081 | 104, 96, 98 |
+| B4 p99, µs | 35,652, 29,360, 26,214 | 410, 369, 410 |
+| B4 p99.9, µs | 53,477, 46,137, 36,700 | 1,049, 1,032, 2,228 |
+| B4 slowest write, ms | 110, 85, 71 | 7.6, 6.0, 9.1 |
+| B9 killed, ms | 602, 611, 712 | 162, 136, 135 |
+| B9 frozen, ms | 1,168, 1,227, 1,403 | 1,019, 928, 901 |
+
+B4 is no longer saturated, but no run meets its goal. The [roofline](waiting-and-batching.md#distance-to-the-roofline) ran on another VM of this kind:
+B3 is at about 0.6 of it, and B4's p99 at about 2.8 times its 147 µs. B4 has not been profiled at this commit.
+
 ## The former method's figures
 
 Release 1.0.0 in plain text, with small volumes. The scenarios `unstriped` and `dedicated` no longer exist.
