@@ -102,8 +102,8 @@ def start_cluster(stopped_cluster, medium, exit_stack):
 
 
 @pytest.fixture
-def cluster(start_cluster):
-    return start_cluster()
+def cluster(request, start_cluster):
+    return start_cluster(**getattr(request, "param", {}))
 
 
 @pytest.fixture

@@ -1,5 +1,7 @@
 """Kernel devices whose connection or queue ends with no crash of the daemon."""
 
+import pytest
+
 from harness.machine import wait_until
 
 # Shuts down the socket pair that the daemon has created, as the driver does after an unexpected reply.
@@ -32,6 +34,8 @@ def test_daemon_replaces_the_lost_socket_of_a_device(cluster, node):
         )
 
 
+# An emulated processor needs more than the IO timeout to encrypt two copies of 48 MiB.
+@pytest.mark.parametrize("cluster", [{"no_encrypt": True}], indirect=True, ids=["plain"])
 def test_throttled_requests_do_not_delay_a_planned_restart(cluster, node):
     cluster.run("volume", "update", cluster.create_volume("volume"), bandwidth_limit="256K")
     device = node.attach_device("volume", "ublk")
