@@ -43,3 +43,12 @@ opened new test files only to find moved assertions. `model` did not change. It 
 - Expected failures of relays, forks, false confirmations and full drives became assertions. That includes the one of 4f0e4a2c and three of a888bb4a.
 - The limit of write amplification at 80% fell from 3 to 2.
 - In the 1.1.0 drive fixture, `full_file_system` was regenerated and two images were added. All have version 2.
+
+## Two later changes
+
+- **Descriptor shortage.** The test failed in about one run of 16, because a healthy target was evicted. A reviewer rejected a wider assertion, and found the cause:
+  a local `EMFILE` counted against the peer. With that fixed, 96 of 96 runs pass. The fix recognizes the error by its message, and should get an error code.
+- **Throttled restart in the guest.** It failed in every run after the work on the transport. Handshakes on the loop and OpenSSL's cipher did not cure it. A reviewer
+  accepted a cluster without encryption only if a control failed too. It does: with no limit and no restart, the write of 48 MiB takes 27.5 s with encryption and 8 s without,
+  and fails with the default timeout. The earlier code probably passed because its long loop iterations counted as pauses; that was not traced. Neither were the
+  handshake timeouts of a run on a loaded machine.
