@@ -162,3 +162,8 @@ These ran at 9a54483, and are not in CI.
   the command ends the 60 s of a cold start only for groups that lack a proof, and sealed drives have one. The step keeps its `target drain`.
 - Unthrottled, a copy of 70 MiB ends in about 1 s, so `eviction` limits the mirror to 2 MB/s. A debug log confirmed the automatic
   salvage: it began 2.1 s after the kill and took 1.1 s. In that run the flood's own requests took up to 7.1 s, and the recorded ones 0.07 s.
+
+## A paused client that had exited
+
+One `failover` run beside other test suites failed, because a paused client's process no longer existed when it was to be resumed. Its files were not kept,
+and the cause is unknown. A stall of the step before it, which rebuilds a blank drive, would explain it: a recorder gives up after 90 s.
