@@ -54,6 +54,7 @@ One file for each design decision, with its options, figures and failed attempts
 - [Local processes, remote restarts and the HTTP API](decisions/operations-interfaces.md)
 - [One status for every interface](decisions/operator-status.md)
 - [Overload](decisions/overload.md)
+- [Discards to the device are merged and paced](decisions/paced-discards.md)
 - [Classifying a peer once](decisions/peer-classification.md)
 - [Placement](decisions/placement.md)
 - [A salvage that destroys nothing](decisions/preserved-versions.md)

@@ -1,10 +1,11 @@
-// Write amplification, write latency and restart time of one store on the modelled NVMe drive, with the
-// memory limits in the proportions of a 4 TB drive. Time is virtual, and excludes the kernel. All data is
+// Write amplification, write latency, memory and restart time of one store on the modelled NVMe drive, with
+// the memory limits in the proportions of a 4 TB drive. Time is virtual, and excludes the kernel. All data is
 // zeros.
 #include <CLI/CLI.hpp>
 #include <cmath>
 
 #include "base/checksum.h"
+#include "heap_usage.h"
 #include "store/metric_values.h"
 #include "target/modelled_nvme_drive.h"
 #include "virtual_time.h"
@@ -153,16 +154,21 @@ class ScaleBenchmark {
         latencies_.get_quantile(0.999) / 1us, latencies_.get_quantile(1) / 1us, get_increase("checkpoints"));
   }
 
-  // The tails differ in length.
+  // The tails differ in length. The store's memory is what its destruction frees.
   Task<> measure_restarts() {
+    double max_heap_bytes = 0;
     fmt::print("restart: seconds_projected_to_4_tb=");
     for (int index = 0; index < 5; ++index) {
       co_await run_open_loop(0.011 + index * 0.0013);
+      const double heap_bytes = get_heap_bytes();
+      store_.reset();
+      max_heap_bytes = std::max(max_heap_bytes, heap_bytes - get_heap_bytes());
       const TimePoint start = environment_.get_time();
       co_await reopen_store();
       fmt::print("{:.1f} ", to_seconds(environment_.get_time() - start) * scale_);
     }
-    fmt::print("\n");
+    fmt::print("\nmemory: heap_mib={:.1f} stored_gib={:.1f}\n", max_heap_bytes / (1 << 20),
+               static_cast<double>(versions_.size() * kBlockSize) / (1 << 30));
   }
 
   Task<> verify_versions() {

@@ -1,7 +1,6 @@
 // Drives block stores on one event loop, without a network: fills them, ages them, measures
 // writes, restarts them and verifies a sample with cold reads. Prints one line of name=value pairs.
 #include <fcntl.h>
-#include <malloc.h>
 #include <unistd.h>
 
 #include <CLI/CLI.hpp>
@@ -9,6 +8,7 @@
 #include <ctime>
 
 #include "base/checksum.h"
+#include "heap_usage.h"
 #include "io/task_scope.h"
 #include "platform/uring/uring_environment.h"
 #include "store/metric_values.h"
@@ -46,11 +46,6 @@ void check_status(const Status& status) {
 }
 
 double to_microseconds(Duration duration) { return static_cast<double>(duration.count()) / 1e3; }
-
-double get_heap_bytes() {
-  const struct mallinfo2 usage = mallinfo2();
-  return static_cast<double>(usage.uordblks + usage.hblkhd);
-}
 
 class StoreBenchmark {
  public:

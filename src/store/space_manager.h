@@ -59,7 +59,8 @@ class SpaceManager {
   Task<> back_zones();
   Task<> allocate_partly_written_zones();
   bool is_backing_due(bool is_growing) const;
-  bool is_shrinking_due() const;
+  int64_t count_excess_zones() const;
+  Task<> discard_excess_zones();
   bool should_zero_new_zones() const;
 
   StoreState& state_;
@@ -80,6 +81,8 @@ class SpaceManager {
   uint64_t merged_removed_block_count_ = 0;
   std::vector<SpaceRequest> blocked_requests_;  // They wait for the file to grow.
   TimePoint next_idle_checkpoint_time_;
+  TimePoint next_discard_time_;
+  int64_t discard_zone_limit_ = 1;
   TimePoint settle_deadline_ = kNoDeadline;  // Kept until a settle, so that a failed wait is not repeated.
   TimePoint last_settle_wait_time_ = TimePoint::min();
   TimePoint repair_deadline_ = TimePoint::min();
