@@ -1050,3 +1050,15 @@ Four defects were suspected from reading the recovery code, and all four reprodu
 
 The refusal needs both descriptors. If the new volume has been deleted, its recorded deletion also deletes the absent one (expected failure).
 Equal group ids from a resize in either history are not detected either; that was not run. A complete fix needs ids that restored metadata cannot issue again.
+
+## A replica that rejoined while its volume was unknown returned old data
+
+- **Found by:** Reading the code. The test is in `tests/cluster/metadata/test_foreign_metadata.py`.
+- **Cause:** A copy skips unknown volumes. A new replica records that in the volume's descriptor, but a former one did not, so a recovery trusted its old blocks.
+- **Invariant:** A copy completes only after it has included every volume of which the replica counts as a holder.
+- **Fix:** The copy waits while the replica holds an unknown volume, and then adds the segments that it has not included. A recovery does not restore
+  the finished copies in the groups of a volume that was unknown; that part has no test.
+- **Wrong guess:** That fix alone failed the test: a group with no known volume took any drive as `in_sync`, without a copy. Such a group now waits
+  instead of adding a drive whose shard has an unknown volume. The test covers this path; the wait of a copy has no directed test.
+- **Rejected:** Excluding the rejoining replica like a new one. One restart of a target would then make the volume unrecoverable.
+- **Cost:** The group lacks one complete copy until the operator restores or deletes the volume. A copy also compares the volumes that were created during it.

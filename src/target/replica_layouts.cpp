@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/group_record.h"
 #include "target/replica.h"
 #include "target/target_drive.h"
 
@@ -74,6 +75,19 @@ void exclude_replica(pb::VolumeState& stored, GroupId group_id, const TargetDriv
   LayoutsByGroup layouts = decode_layouts(stored);
   layouts[group_id].Clear();
   encode_layouts(layouts, drive, stored);
+}
+
+bool holds_unknown_volume(const pb::GroupRecord& group, const TargetDrive& drive,
+                          const VolumeTable& volumes) {
+  const GroupId group_id{group.group_id()};
+  return std::ranges::any_of(volumes.get_unknown_ids(), [&](VolumeId volume_id) {
+    const std::optional<pb::VolumeState> stored = drive.load_descriptor(volume_id);
+    if (!stored || retains_volume(group, to_integer(volume_id))) return false;
+    const LayoutsByGroup layouts = decode_layouts(*stored);
+    if (const auto entry = layouts.find(group_id); entry != layouts.end())
+      return !entry->second.extents().empty();
+    return std::ranges::binary_search(VolumeLayout(stored->volume()).get_group_ids(), group_id);
+  });
 }
 
 bool have_same_replica_layouts(const pb::VolumeState& left, const pb::VolumeState& right) {

@@ -10,6 +10,7 @@
 namespace twinblock {
 
 class TargetDrive;
+class VolumeTable;
 
 // Returns `descriptor` with the replica_layouts of `drive`, on which it replaces `stored`. The members of
 // its groups have it only if it `is_in_force` on the shard.
@@ -17,6 +18,8 @@ pb::VolumeState add_replica_layouts(pb::VolumeState descriptor, const std::optio
                                     const TargetDrive& drive, bool is_in_force);
 // Records in `stored` that the new replica of `group_id` lacks the volume.
 void exclude_replica(pb::VolumeState& stored, GroupId group_id, const TargetDrive& drive);
+// Whether the replica of `group` on `drive` counts as a holder of an unknown volume that its copy skips.
+bool holds_unknown_volume(const pb::GroupRecord& group, const TargetDrive& drive, const VolumeTable& volumes);
 bool have_same_replica_layouts(const pb::VolumeState& left, const pb::VolumeState& right);
 
 }  // namespace twinblock

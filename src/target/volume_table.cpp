@@ -15,6 +15,7 @@ VolumeTable::Change VolumeTable::apply_state(const pb::VolumeState& state) {
   const VolumeEntry* previous = find_volume(volume_id);
   if (previous != nullptr && previous->descriptor.state_version() >= state.state_version()) return {};
   deleted_ids_.erase(volume_id);
+  unknown_ids_.erase(volume_id);
   Change change{.is_descriptor_changed =
                     previous == nullptr || !is_same_descriptor(previous->descriptor, state)};
   if (previous == nullptr) volumes_.emplace(volume_id, VolumeEntry{VolumeLayout(state.volume())});
@@ -67,10 +68,16 @@ VolumeTable::Change VolumeTable::apply_state(const pb::VolumeState& state) {
 }
 
 void VolumeTable::delete_volume(VolumeId volume_id) {
+  unknown_ids_.erase(volume_id);
   deleted_ids_.insert(volume_id);
   // A metadata recovery finds the older ones in the DeletionRecords.
   constexpr size_t kMaxDeletedIdCount = 65536;
   if (deleted_ids_.size() > kMaxDeletedIdCount) deleted_ids_.erase(deleted_ids_.begin());
+  erase_volume(volume_id);
+}
+
+void VolumeTable::mark_volume_unknown(VolumeId volume_id) {
+  unknown_ids_.insert(volume_id);
   erase_volume(volume_id);
 }
 

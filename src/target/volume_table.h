@@ -53,6 +53,9 @@ class VolumeTable final : public VolumeCatalog {
   void delete_volume(VolumeId volume_id);
   // The volume is then as unknown as before its first state.
   void erase_volume(VolumeId volume_id);
+  // M6. Erases the volume, and lists it as unknown until it gets a state or is deleted.
+  void mark_volume_unknown(VolumeId volume_id);
+  const std::set<VolumeId>& get_unknown_ids() const { return unknown_ids_; }
 
   const VolumeEntry* find_volume(VolumeId volume_id) const;
   AttachmentEntry* find_attachment(AttachmentId attachment_id) {
@@ -86,6 +89,7 @@ class VolumeTable final : public VolumeCatalog {
   boost::unordered_flat_map<SegmentId, uint32_t> segment_block_counts_;
   std::map<GroupId, std::set<VolumeId>> group_volume_ids_;
   boost::container::flat_set<VolumeId> deleted_ids_;
+  std::set<VolumeId> unknown_ids_;
 };
 
 // Whether both describe the same volume record and reservation.

@@ -7,7 +7,8 @@ from pathlib import Path
 import pytest
 
 from harness.machine import wait_until
-from recovery_support import MIB, check_volume, fill_volume
+from metadata_support import read_block, wait_for_running_targets, write_block
+from recovery_support import MIB, check_volume, fill_volume, make_block
 
 
 def get_database_path(cluster_directory):
@@ -73,6 +74,33 @@ def test_unknown_volumes_are_kept_until_they_are_deleted_or_restored(cluster):
     cluster.run("cluster", "recover-metadata")
     check_volume(cluster, "restored", MIB)
     assert cluster.get_status()["volume_count"] == 1
+
+
+def test_former_replica_that_rejoins_while_its_volume_is_unknown_returns_no_old_data(start_cluster):
+    cluster = start_cluster(targets=3)
+    cluster.create_volume("data", size="128K")
+    write_block(cluster, "old")
+    former_id, drained_id = cluster.get_replica_targets("data")
+    cluster.kill(former_id)
+    cluster.wait_until_removed(former_id, "data")
+    cluster.wait_until_healthy()
+    write_block(cluster, "new")
+    (source_id,) = set(cluster.get_replica_targets("data")) - {drained_id}
+
+    volume_id = cluster.show_volume("data")["volume_id"]
+    cluster.kill("manager-1")
+    erase_record(get_database_path(cluster.directory), f"volume/{volume_id}")
+    # The outdated replica returns only now, because a manager that knows the volume would delete it.
+    cluster.start()
+    wait_for_problem(cluster, "unknown to the metadata")
+    wait_for_running_targets(cluster, 3)
+    cluster.run("target", "drain", drained_id, timeout=10, check=False)
+
+    cluster.run("cluster", "recover-metadata")
+    cluster.run("target", "drain", drained_id)
+    assert set(cluster.get_replica_targets("data")) == {former_id, source_id}
+    cluster.kill(source_id)
+    assert read_block(cluster) == make_block("new", 0)
 
 
 def test_recovery_keeps_a_deletion_that_a_target_missed(cluster, work_directory):
