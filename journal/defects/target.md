@@ -394,3 +394,19 @@ Only the device could refuse it, with a persistent reservation. A check before t
 **Cost.** A client that sends 0 for an unset id must omit it.
 
 **Test.** `test_api_refuses_a_missing_value_that_would_widen_a_request`.
+
+## A drive's burst still grew the window to 14 MiB
+
+**Found by** `test_light_writes_get_their_share_from_the_start_of_a_flood`, with 1,135 ms against a limit of 1,000.
+
+**Cause.** Every request under 20 ms grew the window, also the last ones of a commit whose others took 45 ms. In 31 traced runs, the drives' burst raised the largest
+window to between 5 and 14 MiB. A light request then waited until that had drained, for about 75 ms per MiB. The longest stalls were 192 to 997 ms; the three over
+900 ms had windows over 12 MiB. The commit that exposed this was not bisected.
+
+**Wrong guess.** That the two writes of a commit inflate the base commit latency. It stayed under 2 ms while the window grew.
+
+**Fix.** The window exceeds 4 MiB only after 64 MiB of consecutive fast requests beside a backlog.
+
+**Tests.** `FairQueueTest`, and the flood test.
+
+**Cost.** By calculation, a drive of 2 GB/s starts to grow its window 35 ms later. One whose burst is longer and uniformly fast can still slow down with 32 MiB in its store.

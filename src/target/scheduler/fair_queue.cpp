@@ -12,6 +12,8 @@ namespace {
 constexpr Duration kMaxStoreLatency = 100ms;
 constexpr int kMaxCommitLatencyPercent = 250;
 constexpr Duration kMaxGrowthLatency = 20ms;
+// Neither a short burst nor the last requests of each commit show that a drive is fast.
+constexpr uint64_t kMinLowLatencyBytes = 64 << 20;
 constexpr uint64_t kMaxLagBytes = 512 << 10;
 constexpr size_t kMaxIdleFlowCount = 16384;
 
@@ -39,15 +41,18 @@ void FairQueue::Slot::record_latency(Duration latency, Duration commit_latency) 
   const Duration max_latency = std::max(kMaxStoreLatency, pipeline_latency);
   // Beyond its initial size, the window grows only on a fast drive, which may slow down when its cache is
   // full.
-  const Duration max_growth_latency =
-      window_bytes < kInitialWindowBytes ? max_latency : std::max(kMaxGrowthLatency, pipeline_latency);
+  const bool has_backlog = !queue_.entries_.empty();
+  if (has_backlog) queue_.low_latency_bytes_ += cost_bytes_;
+  if (latency > std::max(kMaxGrowthLatency, pipeline_latency)) queue_.low_latency_bytes_ = 0;
+  const size_t growth_limit_bytes =
+      queue_.low_latency_bytes_ < kMinLowLatencyBytes ? kInitialWindowBytes : kMaxWindowBytes;
   if (latency > max_latency) {
     window_bytes -= std::min(cost_bytes_ / 2, window_bytes - kMinWindowBytes);
     // By Little's law, a larger window would have had over twice the maximum latency.
     const auto limit_bytes = static_cast<size_t>(2 * running_bytes_ * max_latency / latency);
     window_bytes = std::clamp(limit_bytes, kMinWindowBytes, window_bytes);
-  } else if (!queue_.entries_.empty() && latency <= max_growth_latency) {
-    window_bytes = std::min(window_bytes + cost_bytes_ / 2, kMaxWindowBytes);
+  } else if (has_backlog && window_bytes < growth_limit_bytes) {
+    window_bytes = std::min(window_bytes + cost_bytes_ / 2, growth_limit_bytes);
   }
 }
 

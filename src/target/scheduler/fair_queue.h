@@ -82,6 +82,7 @@ class FairQueue {
   Environment& environment_;
   size_t window_bytes_ = kInitialWindowBytes;
   size_t running_bytes_ = 0;
+  uint64_t low_latency_bytes_ = 0;  // Completed beside a backlog, since the last slow request.
   Duration base_commit_latency_{};  // The lowest since the window was last at its minimum.
   uint64_t virtual_time_ = 0;       // Rises by the bytes that a volume with a backlog is due on average.
   std::multimap<uint64_t, Entry*> entries_;  // By the virtual time at which they would finish.

@@ -6,7 +6,6 @@ import pytest
 
 from harness.filtered_drive import FilteredDrive
 from harness.history import History
-from harness.known_issue import expect_defect, known_issue
 from harness.machine import get_memory_mib, get_stall_limit_seconds, wait_until
 
 TARGET_IDS = ["target-1", "target-2", "target-3"]
@@ -57,13 +56,11 @@ def test_flood_fences_and_evicts_nobody(start_cluster):
         history.check_linearizability()
 
 
-@known_issue("the slowest light write can take over 1 s", is_strict=False)
 def test_light_writes_get_their_share_from_the_start_of_a_flood(start_cluster):
     with start_flood(start_cluster, node_count=200) as (_, _, recorder, _):
         summary = recorder.stop_without_errors()
         # By T8, a small request waits only for the store's window, which is about 100 ms of work.
-        with expect_defect():
-            assert summary["longest_stall_ms"] < 1000 * get_stall_limit_seconds(1)
+        assert summary["longest_stall_ms"] < 1000 * get_stall_limit_seconds(1)
 
 
 @pytest.mark.slow

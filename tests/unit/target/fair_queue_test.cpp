@@ -41,6 +41,16 @@ TEST_F(FairQueueTest, WindowExceedsItsInitialSizeOnlyAtALowLatency) {
   EXPECT_EQ(slots_.size(), 32 * kRequestsPerMib);
 }
 
+TEST_F(FairQueueTest, ShortBurstDoesNotGrowTheWindow) {
+  for (size_t index = 0; index < 32 * kRequestsPerMib; ++index) complete_request(5ms);
+  EXPECT_EQ(slots_.size(), 4 * kRequestsPerMib);
+}
+
+TEST_F(FairQueueTest, FastRequestsBetweenSlowOnesDoNotGrowTheWindow) {
+  for (int index = 0; index < 4000; ++index) complete_request(index % 4 == 0 ? 15ms : 45ms);
+  EXPECT_EQ(slots_.size(), 4 * kRequestsPerMib);
+}
+
 TEST_F(FairQueueTest, DriveThatSlowsDownGetsNoRequestUntilItsBacklogIsShort) {
   for (size_t index = 0; index < 3 * kRequestsPerMib; ++index) complete_request(2s);
   EXPECT_EQ(slots_.size(), kRequestsPerMib);
