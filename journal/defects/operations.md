@@ -602,3 +602,14 @@ because a manager closes a connection after 15 s without a ping. A reset of that
 **Cause.** One change deleted the restart of older targets, because 1.1.0 can reload. The other made the command write drive format 3, which 1.1.0 refuses.
 
 **Fix.** `drive replace` restarts a target of another release, or fails before it formats if it has no way to.
+
+## A forced format skipped the last-copy check for misread superblocks
+
+- **Symptom:** `drive format --force` erased a last copy whose superblocks temporarily read as zeros or other bytes.
+- **Cause:** A drive without a readable identity counted as no Twinblock drive.
+- **Fix:** It counts as any drive of the cluster that does not serve at another path. Matching only by path was rejected, because device names change.
+  A serving drive can be misread through a second path, so the health must also be `ok`.
+- **Test:** `tests/cluster/operations/test_needed_drives.py::test_last_copy_with_misread_superblocks_is_not_formatted`.
+- **Cost:** A disk with other content needs `--skip-last-copy-check` before the cluster runs, or while it is degraded. Exempting a drive
+  with a recognized signature was rejected: a stale read returns the ext4 or LVM header that the drive had before its format.
+- **Remainder:** The records of such a drive are unreadable, so volumes that the metadata does not know are not detected.

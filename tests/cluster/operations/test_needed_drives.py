@@ -1,5 +1,6 @@
 """No command reports a drive as drained, forgets it or formats it while a group needs its data."""
 
+import os
 import tomllib
 
 import pytest
@@ -44,6 +45,28 @@ def test_drain_of_a_former_replica_waits_for_the_rebuild(start_cluster):
     assert len(list_replicas(cluster, "in_sync")) == 2
     assert format_drive(cluster, drained_id).returncode == 0
     cluster.run("target", "remove", drained_id)
+
+
+@pytest.mark.parametrize("fill_byte", [b"\x00", b"\xa5"], ids=["zeros", "other_bytes"])
+def test_last_copy_with_misread_superblocks_is_not_formatted(start_cluster, fill_byte):
+    cluster, (stopped_id, last_id) = start_with_one_group(start_cluster)
+    block_copies(cluster, last_id)
+    terminate_targets(cluster, stopped_id)
+    cluster.kill(last_id)
+    wait_for_target_state(cluster, last_id, "down")
+    with open(cluster.get_drive_path(last_id), "r+b", buffering=0) as drive:
+        superblocks = drive.read(8192)
+        os.pwrite(drive.fileno(), fill_byte * len(superblocks), 0)
+        assert_refused(format_drive(cluster, last_id), "no readable superblock")
+        os.pwrite(drive.fileno(), superblocks, 0)
+    start_targets(cluster, last_id)
+    wait_until(lambda: cluster.get_status()["health"] == "degraded", "the return of the last copy")
+
+    with open(cluster.get_drive_path(stopped_id), "r+b") as drive:
+        drive.write(fill_byte * (128 << 10))
+    assert_refused(format_drive(cluster, stopped_id), "drives that the groups still need")
+    cluster.network.heal()
+    check_volume(cluster, "data", VOLUME_BYTES)
 
 
 def test_refused_drive_removal_leaves_the_drive_in_service(start_cluster):

@@ -107,7 +107,7 @@ def test_forced_format_erases_signatures(format_drive, image_path):
         os.posix_fallocate(image.fileno(), 0, DRIVE_BYTES)
         os.pwrite(image.fileno(), struct.pack("<III", 0xA92B4EFC, 0, 90), DRIVE_BYTES - 65536)
     assert list_signatures(image_path) == {"ext4", "linux_raid_member"}
-    format_drive(image_path, force=True)
+    format_drive(image_path, force=True, skip_last_copy_check=True)
     assert list_signatures(image_path) == set()
 
 
