@@ -1062,3 +1062,15 @@ Equal group ids from a resize in either history are not detected either; that wa
   instead of adding a drive whose shard has an unknown volume. The test covers this path; the wait of a copy has no directed test.
 - **Rejected:** Excluding the rejoining replica like a new one. One restart of a target would then make the volume unrecoverable.
 - **Cost:** The group lacks one complete copy until the operator restores or deletes the volume. A copy also compares the volumes that were created during it.
+
+## A merge or salvage skipped an unknown volume
+
+- **Found by:** Reading the code. `tests/cluster/metadata/test_unknown_volumes.py` reproduced three paths, each with old data after `cluster recover-metadata`:
+  a merge with a restored image, a salvage from a former replica, and a group with no known volume, which took the image as `in_sync` without a merge.
+- **Invariant:** The one of the entry above, for every pass: a copy, merge or salvage completes only after it has included every volume that its replica holds.
+- **Fix:** A merge or salvage waits before its pass, and repeats it if a volume became unknown meanwhile. An empty group waits unless each possible holder
+  has stayed up as a complete replica of a serving epoch.
+- **Rejected:** A wait in the manager for all groups of a shard with an unknown volume: only the target knows the groups of that volume, so it would stop
+  unrelated ones. Excluding the replica instead would make the volume unrecoverable after one power loss.
+- **Wrong guess:** The first salvage test had spare targets. A blank replacement was promoted, and the recovery rightly left the volume unknown.
+- **Cost:** The known volumes of such a group are unavailable after a restart of all its replicas, until the operator restores or deletes the unknown one.

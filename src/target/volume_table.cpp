@@ -78,6 +78,7 @@ void VolumeTable::delete_volume(VolumeId volume_id) {
 
 void VolumeTable::mark_volume_unknown(VolumeId volume_id) {
   unknown_ids_.insert(volume_id);
+  unknown_transition_count_ += volumes_.count(volume_id);
   erase_volume(volume_id);
 }
 

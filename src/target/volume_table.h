@@ -56,6 +56,8 @@ class VolumeTable final : public VolumeCatalog {
   // M6. Erases the volume, and lists it as unknown until it gets a state or is deleted.
   void mark_volume_unknown(VolumeId volume_id);
   const std::set<VolumeId>& get_unknown_ids() const { return unknown_ids_; }
+  // How often a volume with a state has become unknown.
+  uint64_t get_unknown_transition_count() const { return unknown_transition_count_; }
 
   const VolumeEntry* find_volume(VolumeId volume_id) const;
   AttachmentEntry* find_attachment(AttachmentId attachment_id) {
@@ -90,6 +92,7 @@ class VolumeTable final : public VolumeCatalog {
   std::map<GroupId, std::set<VolumeId>> group_volume_ids_;
   boost::container::flat_set<VolumeId> deleted_ids_;
   std::set<VolumeId> unknown_ids_;
+  uint64_t unknown_transition_count_ = 0;
 };
 
 // Whether both describe the same volume record and reservation.

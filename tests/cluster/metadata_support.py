@@ -1,6 +1,8 @@
 """Backups of the manager and reboots of single targets, for the tests of lost or outdated metadata."""
 
+import contextlib
 import shutil
+import sqlite3
 
 from harness.machine import wait_until
 from library_support import READ_ONLY
@@ -33,6 +35,23 @@ def wait_for_running_targets(cluster, target_count):
         return [target["state"] for target in status["targets"]].count("up")
 
     wait_until(lambda: count_running_targets() == target_count, f"{target_count} running targets")
+
+
+def get_database_path(cluster_directory):
+    return cluster_directory / "manager-1" / "metadata.db"
+
+
+def erase_record(database_path, key):
+    with contextlib.closing(sqlite3.connect(database_path)) as database, database:
+        database.execute("DELETE FROM entries WHERE key = ?", (key.encode(),))
+
+
+def wait_for_problem(cluster, text):
+    def has_problem():
+        result = cluster.run("cluster", "status", check=False)
+        return text in result.stdout + result.stderr
+
+    wait_until(has_problem, f"the problem {text!r}")
 
 
 def back_up_manager(cluster):

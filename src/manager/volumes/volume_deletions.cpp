@@ -62,7 +62,8 @@ std::optional<pb::Problem> find_unknown_volume_problem(const ClusterState& state
   pb::Problem problem;
   problem.set_cause(pb::PROBLEM_CAUSE_UNKNOWN_VOLUMES);
   problem.set_description(fmt::format(
-      "{} volumes on {} are unknown to the metadata; their data and those targets' former replicas are kept",
+      "{} volumes on {} are unknown to the metadata; their data and those targets' former replicas are kept, "
+      "and their groups complete no rebuild, merge or salvage",
       volume_ids.size(), format_first_values(target_names, ", ")));
   problem.set_action(fmt::format(
       "restore them with `twinblock cluster recover-metadata`, or free their space with `twinblock "

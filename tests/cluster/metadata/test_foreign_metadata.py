@@ -1,36 +1,16 @@
-"""Metadata of another cluster, unknown volumes, and an etcd member of another etcd cluster."""
+"""Metadata of another cluster, a missed deletion, and an etcd member of another etcd cluster."""
 
-import contextlib
-import sqlite3
 from pathlib import Path
 
 import pytest
 
-from harness.machine import wait_until
-from metadata_support import read_block, wait_for_running_targets, write_block
-from recovery_support import MIB, check_volume, fill_volume, make_block
-
-
-def get_database_path(cluster_directory):
-    return cluster_directory / "manager-1" / "metadata.db"
-
-
-def erase_record(database_path, key):
-    with contextlib.closing(sqlite3.connect(database_path)) as database, database:
-        database.execute("DELETE FROM entries WHERE key = ?", (key.encode(),))
+from metadata_support import erase_record, get_database_path, wait_for_problem
+from recovery_support import MIB, check_volume, fill_volume
 
 
 def move_database(source_directory, destination_directory):
     for path in source_directory.glob("metadata.db*"):
         path.rename(destination_directory / path.name)
-
-
-def wait_for_problem(cluster, text):
-    def has_problem():
-        result = cluster.run("cluster", "status", check=False)
-        return text in result.stdout + result.stderr
-
-    wait_until(has_problem, f"the problem {text!r}")
 
 
 @pytest.mark.parametrize("has_cluster_id", [True, False])
@@ -58,49 +38,6 @@ def test_metadata_of_another_cluster_is_refused(stopped_cluster, work_directory,
     move_database(work_directory, manager_directory)
     cluster.start()
     check_volume(cluster, "data", MIB)
-
-
-def test_unknown_volumes_are_kept_until_they_are_deleted_or_restored(cluster):
-    volume_ids = {}
-    for name in ("deleted", "restored"):
-        fill_volume(cluster, cluster.create_volume(name), MIB)
-        volume_ids[name] = cluster.show_volume(name)["volume_id"]
-    cluster.kill("manager-1")
-    for volume_id in volume_ids.values():
-        erase_record(get_database_path(cluster.directory), f"volume/{volume_id}")
-    cluster.start()
-    wait_for_problem(cluster, "unknown to the metadata")
-    cluster.run("cluster", "delete-unknown-volumes", volume_ids["deleted"])
-    cluster.run("cluster", "recover-metadata")
-    check_volume(cluster, "restored", MIB)
-    assert cluster.get_status()["volume_count"] == 1
-
-
-def test_former_replica_that_rejoins_while_its_volume_is_unknown_returns_no_old_data(start_cluster):
-    cluster = start_cluster(targets=3)
-    cluster.create_volume("data", size="128K")
-    write_block(cluster, "old")
-    former_id, drained_id = cluster.get_replica_targets("data")
-    cluster.kill(former_id)
-    cluster.wait_until_removed(former_id, "data")
-    cluster.wait_until_healthy()
-    write_block(cluster, "new")
-    (source_id,) = set(cluster.get_replica_targets("data")) - {drained_id}
-
-    volume_id = cluster.show_volume("data")["volume_id"]
-    cluster.kill("manager-1")
-    erase_record(get_database_path(cluster.directory), f"volume/{volume_id}")
-    # The outdated replica returns only now, because a manager that knows the volume would delete it.
-    cluster.start()
-    wait_for_problem(cluster, "unknown to the metadata")
-    wait_for_running_targets(cluster, 3)
-    cluster.run("target", "drain", drained_id, timeout=10, check=False)
-
-    cluster.run("cluster", "recover-metadata")
-    cluster.run("target", "drain", drained_id)
-    assert set(cluster.get_replica_targets("data")) == {former_id, source_id}
-    cluster.kill(source_id)
-    assert read_block(cluster) == make_block("new", 0)
 
 
 def test_recovery_keeps_a_deletion_that_a_target_missed(cluster, work_directory):
