@@ -275,4 +275,16 @@ A seed replays only at its commit. The suffix D stands for `--destroy-data`.
 
 - **1261:** the oracle missed the corruption of data whose record was not yet written. The block rightly waited for an operator. Fixed in 109bda0d.
 - **6100492:** a former replica rejoined during an acceptance, and repaired an unreadable block with its acknowledged write. The checker expects each block that
-  becomes readable to be listed as accepted. That is the checker's mistake, and it is not fixed.
+  becomes readable to be listed as accepted. That was the checker's mistake. An unlisted block must now have had no lost mark, equal an intact
+  copy of its current version from before the command, and pass the history check. The seed passes with that check.
+
+## Batch at 60ac55d6
+
+One of 300,000 new seeds failed. 100,000 of them ran with `--destroy-data`.
+
+- **31071111** (healing): all targets lost power, and the metadata was lost. The simulated operator ran `volume salvage --accept-total-loss`, which filled two small
+  drives. The status advised an added target, but the operator added one only if a drive was missing. It now also adds one while its own salvage is
+  incomplete and the status names a lack of space, and the seed passes. Why the operator declined `--accept-unproven-groups` was not traced.
+
+A tester who wrote neither change reviewed both. The first draft of the second added a target for any incomplete salvage on small drives, which
+could have ended a wait with another cause. The review added the condition on the status.

@@ -1,6 +1,7 @@
 // R12: `volume salvage --accept-unproven-blocks` gives each lost block its highest preserved version, lists
 // it, and changes no other block. That may be old data, so it follows the final reads and stays out of the
-// history.
+// history. R8 may repair an unreadable block meanwhile. Such a block is not listed, so it must have its
+// current version, and its read is part of the history.
 #include "base/checksum.h"
 #include "protocol/group_record.h"
 #include "protocol/volume_layout.h"
@@ -26,7 +27,8 @@ class AcceptedBlocks final : public Extension {
     const auto node = create_client_node(process, process.get_networks(),
                                          {process.get_name(), list_manager_addresses(context_.scenario)});
     for (const auto& [name, volume] : run_.cluster.volumes) {
-      const auto attachment = simulation_.run_task(node->attach({.volume_name = name, .preempt = true}));
+      const auto attachment = simulation_.run_task(history::RecordedAttachment::attach(
+          *node, process.get_name(), {.volume_name = name, .preempt = true}, context_.recording));
       if (!attachment.is_ok()) continue;
       const Status status = accept_blocks(**attachment, volume);
       // A full drive refuses the accepted data, and the repairs that reads need.
@@ -44,13 +46,38 @@ class AcceptedBlocks final : public Extension {
     return content;
   }
 
+  std::vector<const DriveImage*> list_in_sync_images(GroupId group_id) {
+    std::vector<const DriveImage*> images;
+    const pb::StoredGroup group = run_.damage.get_stored_group(group_id);
+    for (const pb::Replica& replica : group.active().replicas()) {
+      const DriveImage* image = is_in_sync(replica) ? run_.damage.find_image(replica.drive_uuid()) : nullptr;
+      if (image != nullptr) images.push_back(image);
+    }
+    return images;
+  }
+
+  // An intact copy, on any drive, of the highest version of the in_sync replicas. A lost block has none.
+  std::optional<BlockRun> find_repair_source(const BlockRange& block) {
+    std::optional<Version> current_version;
+    for (const DriveImage* image : list_in_sync_images(block.segment.group_id)) {
+      if (image->lost_blocks.contains(block)) return std::nullopt;
+      current_version = std::max(current_version, image->find_version(block));
+    }
+    for (const TargetNode& target : run_.cluster.targets) {
+      for (const std::shared_ptr<Disk>& disk : target.disks) {
+        const DriveImage& image = run_.damage.get_image(*disk);
+        if (image.is_intact(block) && image.find_version(block) == current_version)
+          return image.runs.at(block);
+      }
+    }
+    return std::nullopt;
+  }
+
   std::optional<BlockRun> find_highest_preserved_run(const BlockRange& block) {
     std::map<Version, BlockRun> runs;
     std::map<Version, BlockRun> dropped_runs;
-    const pb::StoredGroup group = run_.damage.get_stored_group(block.segment.group_id);
-    for (const pb::Replica& replica : group.active().replicas()) {
-      const DriveImage* image = is_in_sync(replica) ? run_.damage.find_image(replica.drive_uuid()) : nullptr;
-      if (image == nullptr || !image->lost_blocks.contains(block)) continue;
+    for (const DriveImage* image : list_in_sync_images(block.segment.group_id)) {
+      if (!image->lost_blocks.contains(block)) continue;
       DriveImage::LostBlock lost_block = image->lost_blocks.at(block);
       runs.merge(lost_block.preserved_runs);
       dropped_runs.merge(lost_block.dropped_runs);
@@ -75,7 +102,8 @@ class AcceptedBlocks final : public Extension {
     return false;
   }
 
-  Status accept_blocks(Attachment& attachment, const pb::VolumeRecord& volume) {
+  Status accept_blocks(history::RecordedAttachment& recorded_attachment, const pb::VolumeRecord& volume) {
+    Attachment& attachment = recorded_attachment.get_attachment();
     const uint64_t block_count =
         std::min(context_.scenario.workload.block_count, volume.size_bytes() / kBlockSize);
     const VolumeLayout layout(volume);
@@ -86,8 +114,11 @@ class AcceptedBlocks final : public Extension {
       previous_contents.push_back(std::move(*content));
     }
     std::vector<std::optional<BlockRun>> expected_runs(block_count);
-    for (uint64_t index = 0; index < block_count; ++index)
+    std::vector<std::optional<BlockRun>> repair_sources(block_count);
+    for (uint64_t index = 0; index < block_count; ++index) {
       expected_runs[index] = find_highest_preserved_run(layout.locate_blocks(index, 1));
+      repair_sources[index] = find_repair_source(layout.locate_blocks(index, 1));
+    }
 
     pb::AdminRequest request;
     request.mutable_salvage_volume()->set_name(volume.name());
@@ -113,8 +144,16 @@ class AcceptedBlocks final : public Extension {
       expect_true(!was_readable || *content == previous_contents[index],
                   "has changed, although it was readable");
       expect_true(!has_foreign_sector(*content, volume.volume_id(), index), "has data that no write gave it");
-      expect_true(is_listed == (!was_readable && !content->empty()),
-                  is_listed ? "is listed, but was not accepted" : "is not listed");
+      const bool has_become_readable = !was_readable && !content->empty();
+      expect_true(!is_listed || has_become_readable, "is listed, but was not accepted");
+      if (has_become_readable && !is_listed) {
+        context_.count_event("check.R12_repaired");
+        const std::optional<BlockRun>& source = repair_sources[index];
+        expect_true(source && is_content_of_run(*content, *source),
+                    "is neither listed nor repaired with its current version");
+        TWINBLOCK_RETURN_IF_ERROR(simulation_.run_task(recorded_attachment.execute_request(
+            history::OperationKind::kRead, {index * history::kSectorCount, history::kSectorCount})));
+      }
       if (const std::optional<BlockRun>& run = expected_runs[index]; run && !was_readable) {
         context_.count_event("check.R12_accepted");
         expect_true(is_content_of_run(*content, *run), "lacks its highest preserved version");

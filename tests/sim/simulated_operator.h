@@ -31,11 +31,12 @@ class SimulatedOperator {
   bool confirm_drives(const pb::ClusterStatus& status, bool accepts_torn_blocks);
   bool accept_torn_blocks(const pb::ClusterStatus& status);
   bool accept_unproven_groups(std::span<const uint32_t> group_ids);
-  bool add_target();
+  bool add_target(const pb::ClusterStatus& status);
   std::set<std::string> list_destroyed_drives(const pb::ClusterStatus& status);
   bool salvage_volumes(const pb::ClusterStatus& status, const pb::Problem& problem);
 
   bool is_any_group_recovering() const;
+  bool is_operator_salvage_running() const;
   bool needs_forced_recovery(const pb::ClusterStatus& status);
   bool may_have_forked() const;
   bool is_explained(const pb::Problem& problem);
