@@ -304,7 +304,7 @@ asks a quarter of them each second (`RepairDelegationTest`).
 
 ## A salvage lost a group because its former replica had forgotten the last record
 
-- **Found by:** The simulator, in seed 21000161983 at 42fa74f8. It also fails at e9f080d. It was not run on real processes. The bug is open.
+- **Found by:** The simulator, in seed 21000161983 at 42fa74f8. It also fails at e9f080d. The loss is [fixed](../checks/losses-of-1.1.0.md): a node's epoch now counts only against a rebooted replica. The record is still forgotten.
 - **Symptom:** One replica stopped as planned, and its mirror served alone and was destroyed. The metadata was restored from a backup, and the former replica restarted again.
   After a forced recovery, the status said that a node had seen a later epoch. The salvage marked every block as lost, although the former replica had every acknowledged write.
 - **Cause:** A former replica keeps the records of later epochs only in memory, and a node reports only the number of its epoch. Nothing showed that this epoch had one

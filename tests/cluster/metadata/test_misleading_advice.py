@@ -1,0 +1,32 @@
+"""A refusal or a problem names a step that the operator can take."""
+
+from harness.known_issue import expect_defect, known_issue
+from metadata_support import start_processes, wait_for_running_targets, wait_for_status_text
+from recovery_support import MIB, check_volume, erase_metadata, fill_volume
+
+
+@known_issue("a refused recovery advises to start a running target whose former drive was never removed")
+def test_recovery_without_a_formatted_drive_does_not_advise_to_start_its_running_target(start_cluster):
+    cluster = start_cluster(targets=3)
+    cluster.create_volume("volume", "4M")
+    fill_volume(cluster, "volume", 4 * MIB)
+    cluster.kill("target-1")
+    cluster.wait_until_removed("target-1", "volume")
+    cluster.wait_until_healthy()
+    config_path = cluster.directory / "target-1/config.toml"
+    cluster.run("drive", "format", cluster.get_drive_path("target-1"), config=config_path, force=True)
+    start_processes(cluster, "target-1")
+    wait_for_status_text(cluster, "drive_missing")
+
+    cluster.kill("manager-1")
+    erase_metadata(cluster)
+    start_processes(cluster, "manager-1")
+    wait_for_running_targets(cluster, 3)
+    refusal = cluster.run("cluster", "recover-metadata", check=False)
+    assert "--allow-missing-targets" in refusal.stderr
+    cluster.run("cluster", "recover-metadata", allow_missing_targets=True)
+    cluster.wait_until_healthy()
+    check_volume(cluster, "volume", 4 * MIB)
+
+    with expect_defect():
+        assert "(target-1); start their targets" not in refusal.stderr
