@@ -613,3 +613,13 @@ because a manager closes a connection after 15 s without a ping. A reset of that
 - **Cost:** A disk with other content needs `--skip-last-copy-check` before the cluster runs, or while it is degraded. Exempting a drive
   with a recognized signature was rejected: a stale read returns the ext4 or LVM header that the drive had before its format.
 - **Remainder:** The records of such a drive are unreadable, so volumes that the metadata does not know are not detected.
+
+## Two final commands did not check for an intact copy that they give up
+
+- **Symptom:** Found by reading. `delete-diverged-replicas` succeeded while the serving replicas had lost blocks or had failed.
+  `--accept-unproven-blocks` took an older version than a reachable sixth replica had, and that replica was then deleted.
+- **Cause:** The first left the check to a sentence in the manual. The second reads only the replicas of the group record, which has five.
+- **Fix:** Both refuse. Without an override, simulator seed 1074 could not delete after a total loss, so `--accept-data-loss` is one.
+  The acceptance is checked when its epoch is planned, because a replica can return after the command has started.
+- **Test:** `test_deletion_is_refused_while_the_history_in_use_has_lost_blocks` and `ManyKeptReplicasTest`.
+- **Remainder:** The deletion does not free retained segments. That costs space until their volume is deleted, and no data.

@@ -13,17 +13,17 @@ const pb::UnreadableBlocks* find_lost_blocks(const Group& group, const Drive& dr
   return report == reports.end() ? nullptr : &*report;
 }
 
-bool has_lost_blocks(const Group& group) {
-  return std::ranges::any_of(group.assignments, [&](const ReplicaAssignment& member) {
-    return group.is_eligible(member) && find_lost_blocks(group, *member.drive) != nullptr;
-  });
-}
-
 bool may_have_retained_data(const pb::UnreadableBlocks& report) {
   return report.has_retained_data() || report.has_uncounted_marks();
 }
 
 }  // namespace
+
+bool has_lost_blocks(const Group& group) {
+  return std::ranges::any_of(group.assignments, [&](const ReplicaAssignment& member) {
+    return group.is_eligible(member) && find_lost_blocks(group, *member.drive) != nullptr;
+  });
+}
 
 void record_missed_salvage(ClusterState& state, Group& group, ReplicaAssignment& assignment,
                            const pb::ReplicaReport& report) {
@@ -76,9 +76,20 @@ bool would_join_destroy_versions(const Drive& drive, GroupId group_id) {
   return assignment.replica == nullptr && may_hold_lost_versions(*entry->second, assignment);
 }
 
+const Drive* find_unread_version_holder(const Group& group, const pb::GroupRecord& record) {
+  for (const ReplicaAssignment& assignment : group.assignments) {
+    const Drive& drive = *assignment.drive;
+    if (drive.is_reachable() && may_hold_lost_versions(group, assignment) &&
+        find_replica(record, drive.get_uuid()) == nullptr)
+      return &drive;
+  }
+  return nullptr;
+}
+
 void add_block_acceptance(const Group& group, pb::GroupRecord& next) {
   const auto request = group.acceptance_request.lock();
   if (request == nullptr || request->has_result() || next.phase() != pb::GROUP_PHASE_SERVING) return;
+  if (find_unread_version_holder(group, next) != nullptr) return;
   *next.mutable_block_acceptance() = request->acceptance;
   // Nodes must not build a partial write on content that they have cached.
   next.set_last_salvage_epoch(next.epoch());

@@ -6,6 +6,8 @@
 
 namespace twinblock::manager {
 
+// Whether an in_sync replica reports lost marks.
+bool has_lost_blocks(const Group& group);
 // Call when the assignment's drive has registered with the group's replica.
 void record_missed_salvage(ClusterState& state, Group& group, ReplicaAssignment& assignment,
                            const pb::ReplicaReport& report);
@@ -23,7 +25,10 @@ bool may_hold_lost_versions(const Group& group, const ReplicaAssignment& assignm
 // Such a replica does not join while its target runs an earlier release, whose lost marks free the data.
 bool would_join_destroy_versions(const Drive& drive, GroupId group_id);
 
-// Adds the requested acceptance, if any, to the planned record.
+// Returns a reachable drive that may have versions of lost blocks and that `record` omits, or nullptr.
+const Drive* find_unread_version_holder(const Group& group, const pb::GroupRecord& record);
+// Adds the requested acceptance, if any, to the planned record, unless that omits such a drive: the
+// acceptance reads only the record's replicas, and the others are deleted once no block is lost.
 void add_block_acceptance(const Group& group, pb::GroupRecord& next);
 void handle_acceptance_result(ClusterState& state, Group& group, const pb::AcceptanceResult& result);
 

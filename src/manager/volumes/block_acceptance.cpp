@@ -4,15 +4,33 @@
 
 #include <algorithm>
 
+#include "manager/groups/lost_blocks.h"
+
 namespace twinblock::manager {
 namespace {
 
 using RangeList = google::protobuf::RepeatedPtrField<pb::LostRange>;
 using Requests = std::vector<std::pair<Group*, std::shared_ptr<Group::AcceptanceRequest>>>;
 
+// Fails if a serving epoch that was planned for `request` omits the acceptance.
+Status check_acceptance_started(const Group& group, const Group::AcceptanceRequest& request) {
+  const pb::GroupRecord& record = group.get_active();
+  if (request.has_result() || record.epoch() <= request.previous_epoch ||
+      record.phase() != pb::GROUP_PHASE_SERVING || record.has_block_acceptance())
+    return {};
+  const Drive* drive = find_unread_version_holder(group, record);
+  return make_error(
+      ErrorCode::kBusy,
+      "group {} cannot read its replica on {} yet, which may have newer versions, so only other "
+      "groups may have accepted blocks; repeat the command after the rebuild, or stop that "
+      "target to give up those versions",
+      record.group_id(), drive == nullptr ? "a returned target" : drive->target->get_name());
+}
+
 Status check_groups(const Volume& volume, const Requests& requests) {
   if (volume.is_deleted) return make_error(ErrorCode::kNotFound, "volume {} was deleted", volume.get_name());
   for (const auto& [group, request] : requests) {
+    TWINBLOCK_RETURN_IF_ERROR(check_acceptance_started(*group, *request));
     if (group->health != Health::kUnavailable) continue;
     return make_error(ErrorCode::kBusy,
                       "group {} is unavailable, so only some blocks may have been accepted; check `twinblock "

@@ -36,7 +36,7 @@ class ForkedCluster:
         self.cluster.run("target", "drain", spare_id)
         write_block(self.cluster, "current")
 
-    def continue_on_outdated_targets(self, **recovery_options):
+    def continue_on_outdated_targets(self, accepts_total_loss=False, **recovery_options):
         kill_simultaneously(self.cluster, "manager-1", self.outdated_ids[1], *self.current_ids)
         erase_metadata(self.cluster)
         start_processes(self.cluster, "manager-1", *self.outdated_ids)
@@ -44,7 +44,10 @@ class ForkedCluster:
         self.cluster.run("cluster", "recover-metadata", allow_missing_targets=True, **recovery_options)
         wait_for_running_targets(self.cluster, 2)
         assert_refused(self.cluster.run("volume", "salvage", "data", check=False), "--accept-total-loss")
-        self.cluster.run("cluster", "confirm-metadata", accept_unproven_groups=True)
+        if accepts_total_loss:
+            self.cluster.run("volume", "salvage", "data", accept_total_loss=True, assume_lost=self.mirror_id)
+        else:
+            self.cluster.run("cluster", "confirm-metadata", accept_unproven_groups=True)
         # This ends the wait of 60 s for the absent mirror.
         self.cluster.run("target", "drain", self.mirror_id, timeout=1, check=False)
         self.cluster.wait_until_healthy()
@@ -122,6 +125,15 @@ def test_format_is_refused_until_the_diverged_replicas_are_deleted(fork):
     fork.return_current_targets()
     cluster.run("cluster", "delete-diverged-replicas")
     assert stop_and_format().returncode == 0
+
+
+def test_deletion_is_refused_while_the_history_in_use_has_lost_blocks(fork):
+    cluster = fork.cluster
+    fork.continue_on_outdated_targets(accepts_total_loss=True)
+    fork.return_current_targets()
+    wait_for_problem(cluster, cause="lost_blocks")
+    assert_refused(cluster.run("cluster", "delete-diverged-replicas", check=False), "only intact copy")
+    assert "deleted 2" in cluster.run("cluster", "delete-diverged-replicas", accept_data_loss=True).stdout
 
 
 def test_format_is_refused_if_the_records_are_unreadable(start_cluster):

@@ -1,4 +1,5 @@
 // R11 and R12: the kept versions, and an operator's acceptance of unproven blocks.
+#include "protocol/group_record.h"
 #include "unit/manager/manager_fixture.h"
 
 namespace twinblock::manager {
@@ -88,6 +89,47 @@ TEST_F(RetainedDataTest, ReturnedReplicaStaysUntilItHasCountedItsMarks) {
   EXPECT_EQ(first->count_replicas(), 1);
   report_lost_blocks(*first, "");
   EXPECT_EQ(first->count_replicas(), 0);
+}
+
+class ManyKeptReplicasTest : public LostBlocksTest {
+ protected:
+  void SetUp() override { start(10); }
+};
+
+TEST_F(ManyKeptReplicasTest, AcceptanceIsRefusedWhileTheRecordOmitsAKeptReplica) {
+  std::vector<StubTarget*> holders;
+  while (std::ssize(holders) + 2 <= kMaxReplicaCount) {
+    holders.push_back(&get_replica_target(0));
+    holders.back()->crash();
+    simulation.run_for(1s);
+    ASSERT_TRUE(complete_copies(120s));
+  }
+  const std::vector<StubTarget*> former_holders = holders;
+  holders.insert(holders.end(), {&get_replica_target(0), &get_replica_target(1)});
+  for (StubTarget* target : holders) {
+    target->drives[0].lost_blocks = {parse_message<pb::UnreadableBlocks>(
+        fmt::format("group_id: {} block_count: 1 has_retained_data: true", get_group().group_id()))};
+  }
+  simulation.run_for(10s);
+  for (StubTarget* target : former_holders) target->start();
+  simulation.run_for(120s);
+  const pb::GroupRecord record = get_group();
+  ASSERT_EQ(record.replicas_size(), kMaxReplicaCount);
+  StubTarget& omitted = **std::ranges::find_if(holders, [&](const StubTarget* target) {
+    return std::ranges::count(record.replicas(), target->name, &pb::Replica::target_name) == 0;
+  });
+  ASSERT_EQ(omitted.count_replicas(), 1);
+
+  const auto refusal = start_acceptance();
+  EXPECT_FALSE(get_group().has_block_acceptance());
+  ASSERT_TRUE(refusal->has_value());
+  EXPECT_THAT((*refusal)->get_status().get_message(), testing::HasSubstr("replica on " + omitted.name));
+
+  omitted.crash();
+  simulation.run_for(5s);
+  const auto reply = start_acceptance();
+  report_accepted_block(get_group().epoch());
+  EXPECT_TRUE(wait_for_success(reply));
 }
 
 TEST_F(LostBlocksTest, KeptVersionsReachTargetsButNoNode) {
