@@ -13,6 +13,7 @@ One file for each design decision, with its options, figures and failed attempts
 - [Connections, timeouts and pauses in the client](decisions/client-connections.md)
 - [The client as a witness, and data protocol 2](decisions/client-witness.md)
 - [Clones of a whole target, and what a metadata loss forgot](decisions/cloned-targets.md)
+- [Administrative commands without io_uring](decisions/commands-without-io-uring.md)
 - [The cost of a change in the control plane](decisions/control-plane-cost.md)
 - [Paced checkpoints and deferred extents](decisions/deferred-extents.md)
 - [Latency at the deployment's shape](decisions/deployment-latency.md)

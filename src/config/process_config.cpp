@@ -110,7 +110,7 @@ Result<ManagerConfig> load_manager_config(const std::string& path) {
 Result<TargetConfig> load_target_config(const std::string& path) {
   TomlReader reader(path);
   TargetConfig config;
-  const std::string credential_path = read_cluster_keys(reader, config.cluster);
+  config.credential_path = read_cluster_keys(reader, config.cluster);
   // systemd sets this, and makes /etc read-only for the target.
   if (const char* directory = std::getenv("STATE_DIRECTORY"))
     config.cluster.revocation_directories.emplace_back(directory);
@@ -129,7 +129,8 @@ Result<TargetConfig> load_target_config(const std::string& path) {
   reader.read_integer("scrub_period_seconds", config.scrub_period_seconds, 1, kMaxScrubPeriodSeconds);
   reader.read_integer("max_recovery_mib_per_second", config.max_recovery_mib_per_second, 1, 1 << 16);
   TWINBLOCK_RETURN_IF_ERROR(reader.finish());
-  TWINBLOCK_RETURN_IF_ERROR(load_role_credential(credential_path, Role::kTarget, config.cluster.credential));
+  TWINBLOCK_RETURN_IF_ERROR(
+      load_role_credential(config.credential_path, Role::kTarget, config.cluster.credential));
   return config;
 }
 

@@ -42,6 +42,7 @@ struct ManagerConfig {
 
 struct TargetConfig {
   ClusterConfig cluster;
+  std::string credential_path;
   HostAndPort listen_address;  // Shard i listens on port + i.
   std::string advertised_host;
   std::string metrics_address;

@@ -12,6 +12,19 @@
 namespace twinblock::manager {
 namespace {
 
+// Replaces the groups of `scope` with those of their volumes that one of its nodes has attached.
+void restrict_to_attached_volumes(ProblemScope& scope) {
+  const auto is_in_scope = [&](const pb::AttachmentRecord& record) {
+    return scope.nodes.contains(record.node_name());
+  };
+  for (const Group* group : std::exchange(scope.groups, {})) {
+    for (const auto& [id, volume] : group->volumes) {
+      if (std::ranges::any_of(volume->get_state().attachments(), is_in_scope))
+        scope.volumes.push_back(volume);
+    }
+  }
+}
+
 constexpr double kNearlyFullFraction = 0.8;
 constexpr const char* kNetworkRemedy =
     "check the route, firewall and MTU between them, and the advertised address";
@@ -108,6 +121,7 @@ class TargetInspector {
     } else if (!failures.nodes.empty()) {
       ProblemScope scope = make_target_scope(target_);
       for (const auto& [name, failure] : failures.nodes) scope.nodes.insert(name);
+      restrict_to_attached_volumes(scope);
       const auto& [first_name, first_failure] = *failures.nodes.begin();
       std::string description =
           fmt::format("{} nodes (first: {}) cannot reach target {}, and their IO waits for it",

@@ -60,8 +60,16 @@ Result<std::unique_ptr<Ring>> Ring::create() {
   return ring;
 }
 
+Result<std::unique_ptr<Ring>> Ring::create_emulated() {
+  auto emulator = RingEmulator::create();
+  if (!emulator.is_ok()) return emulator.get_status();
+  std::unique_ptr<Ring> ring(new Ring);
+  ring->emulator_ = std::move(*emulator);
+  return ring;
+}
+
 Ring::~Ring() {
-  if (ring_.ring_fd < 0) return;
+  if (ring_.ring_fd < 0 && !emulator_) return;
   // The kernel tears a ring down asynchronously. Pending cancellations release their sockets now.
   enter(0ns);
   const TimePoint deadline = std::chrono::steady_clock::now() + kDetachedRequestTimeout;
@@ -69,10 +77,11 @@ Ring::~Ring() {
   // A hung drive may access these buffers at any later time, so they are never freed.
   if (!detached_resources_.empty())
     std::ignore = std::make_unique<decltype(detached_resources_)>(std::move(detached_resources_)).release();
-  io_uring_queue_exit(&ring_);
+  if (!emulator_) io_uring_queue_exit(&ring_);
 }
 
 void Ring::enter(Duration timeout) {
+  if (emulator_) return dispatch_emulated_completions(timeout);
   if (timeout > 0ns) {
     const auto seconds = std::chrono::floor<std::chrono::seconds>(timeout);
     __kernel_timespec time{.tv_sec = seconds.count(), .tv_nsec = (timeout - seconds).count()};
@@ -86,16 +95,19 @@ void Ring::enter(Duration timeout) {
 }
 
 void Ring::collect_completions() {
+  if (emulator_) return dispatch_emulated_completions(0ns);
   TWINBLOCK_CHECK(is_expected_result(io_uring_submit_and_get_events(&ring_)));
   dispatch_completions();
 }
 
 Status Ring::register_event_descriptor(int file_descriptor) {
+  TWINBLOCK_CHECK(!emulator_);
   const int result = io_uring_register_eventfd(&ring_, file_descriptor);
   return result < 0 ? make_system_error(-result, "io_uring_register_eventfd") : Status();
 }
 
 void Ring::enqueue(const io_uring_sqe& request, uint64_t id) {
+  if (emulator_) return emulator_->start_request(request, id);
   io_uring_sqe* entry = nullptr;
   while ((entry = io_uring_get_sqe(&ring_)) == nullptr) {
     TWINBLOCK_CHECK(is_expected_result(io_uring_submit(&ring_)));
@@ -129,16 +141,25 @@ void Ring::dispatch_completions() {
   io_uring_cqe* completion = nullptr;
   io_uring_for_each_cqe(&ring_, head, completion) {
     ++count;
-    if (completion->user_data == 0) continue;
-    const Slot slot = slots_[static_cast<uint32_t>(completion->user_data)];
-    if (slot.generation != completion->user_data >> 32) {
-      detached_resources_.erase(completion->user_data);
-      continue;
-    }
-    if ((completion->flags & IORING_CQE_F_MORE) == 0) free_slot(std::exchange(slot.operation->id_, 0));
-    slot.operation->on_completion(completion->res);
+    if (completion->user_data != 0)
+      dispatch_completion(completion->user_data, completion->res, completion->flags);
   }
   io_uring_cq_advance(&ring_, count);
+}
+
+void Ring::dispatch_emulated_completions(Duration timeout) {
+  for (const auto& [id, result, flags] : emulator_->take_completions(timeout))
+    dispatch_completion(id, result, flags);
+}
+
+void Ring::dispatch_completion(uint64_t id, int result, unsigned flags) {
+  const Slot slot = slots_[static_cast<uint32_t>(id)];
+  if (slot.generation != id >> 32) {
+    detached_resources_.erase(id);
+    return;
+  }
+  if ((flags & IORING_CQE_F_MORE) == 0) free_slot(std::exchange(slot.operation->id_, 0));
+  slot.operation->on_completion(result);
 }
 
 io_uring_sqe make_poll_request(int file_descriptor, unsigned event_mask, bool is_multishot) {

@@ -9,6 +9,7 @@
 
 #include "base/status.h"
 #include "base/time.h"
+#include "platform/uring/ring_emulator.h"
 
 namespace twinblock {
 
@@ -43,14 +44,18 @@ class Ring {
   };
 
   static Result<std::unique_ptr<Ring>> create();
+  // Uses no io_uring system call, and does not support register_event_descriptor().
+  static Result<std::unique_ptr<Ring>> create_emulated();
   ~Ring();
 
   // Whether enter() would find a completion. It makes no system call, so a polling loop can spin on it.
   bool has_events() const {
+    if (emulator_) [[unlikely]]
+      return emulator_->has_completions();
     return (IO_URING_READ_ONCE(*ring_.sq.kflags) & (IORING_SQ_TASKRUN | IORING_SQ_CQ_OVERFLOW)) != 0 ||
            io_uring_cq_ready(&ring_) != 0;
   }
-  bool has_unsubmitted_requests() const { return io_uring_sq_ready(&ring_) != 0; }
+  bool has_unsubmitted_requests() const { return !emulator_ && io_uring_sq_ready(&ring_) != 0; }
   // Submits the queued requests, waits up to `timeout` for a completion, and dispatches all completions.
   void enter(Duration timeout);
   // As enter(0ns), but does not rely on has_events().
@@ -70,8 +75,11 @@ class Ring {
   uint64_t allocate_slot(Operation& operation);
   void free_slot(uint64_t id);
   void dispatch_completions();
+  void dispatch_emulated_completions(Duration timeout);
+  void dispatch_completion(uint64_t id, int result, unsigned flags);
 
   io_uring ring_{.ring_fd = -1};
+  std::unique_ptr<RingEmulator> emulator_;  // If set, it replaces ring_.
   std::vector<Slot> slots_;
   std::vector<uint32_t> free_slot_indexes_;
   std::map<uint64_t, std::shared_ptr<void>> detached_resources_;  // By request id.

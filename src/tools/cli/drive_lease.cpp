@@ -1,5 +1,6 @@
 #include "tools/cli/drive_lease.h"
 
+#include "platform/uring/admin_environment.h"
 #include "server/process/process_support.h"
 #include "server/target_process/counter_files.h"
 #include "server/target_process/directory_locks.h"
@@ -26,7 +27,7 @@ Status check_lease_ended(UringEnvironment& environment, Drive& drive, const Targ
 }
 
 Status release_drive_lease(const TargetConfig& config, const std::string& path) {
-  const auto environment = create_uring_environment();
+  const auto environment = create_admin_environment();
   if (!environment.is_ok()) return environment.get_status();
   const auto drive = (*environment)->open_drive(path, {.is_buffered = config.is_buffered});
   if (!drive.is_ok()) return drive.get_status();

@@ -125,6 +125,17 @@ TEST_F(StatusTest, FailuresOfANodeAreListedByCauseAndExpire) {
   EXPECT_THAT(list_causes(), IsEmpty());
 }
 
+TEST_F(StatusTest, FailedLinkOfANodeListsOnlyItsVolumes) {
+  start();
+  create_volume("unattached");
+  StubNode& node = add_node("node-1");
+  EXPECT_OK(attach(node, "EXCLUSIVE").get_status());
+  send_report(node, fmt::format("link_failures {{ target_name: '{}' }}", get_replica_target(0).name));
+  simulation.run_for(1s);
+  ASSERT_THAT(list_causes(), ElementsAre("node_link_failed"));
+  EXPECT_THAT(get_status().problems(0).volumes(), ElementsAre("v"));
+}
+
 TEST_F(StatusTest, LongDeferralSurvivesAnotherStopRequestAndALeaderChange) {
   start_with_one_group(4, 2);
   StubTarget& target = get_replica_target(0);
