@@ -6,6 +6,8 @@
 
 namespace twinblock {
 
+constexpr const char* kDefaultTargetConfigPath = "/etc/twinblock/target.toml";
+
 struct MaintenanceOptions {
   std::string target_name;
   std::string drive;  // Path or UUID. Empty selects the whole target.
