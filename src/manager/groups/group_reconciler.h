@@ -6,6 +6,7 @@
 // A pending epoch is abandoned as soon as one of its replicas is lost, and by every new leader.
 #pragma once
 
+#include "manager/groups/group_announcer.h"
 #include "manager/groups/node_witnesses.h"
 #include "manager/groups/placement.h"
 #include "manager/health/failure_detector.h"
@@ -54,7 +55,7 @@ class GroupReconciler {
   Placement& placement_;
   FailureDetector& detector_;
   Outbox& outbox_;
-  std::set<GroupId> unannounced_groups_;  // Their nodes need the active record once its replicas serve it.
+  GroupAnnouncer announcer_{state_, outbox_};
   NodeWitnesses node_witnesses_{state_, outbox_};
 };
 
