@@ -1,6 +1,7 @@
 #include "manager/groups/replica_mover.h"
 
 #include "base/simulation_hooks.h"
+#include "manager/groups/local_move.h"
 #include "manager/placement/rebalance_planner.h"
 #include "manager/placement/stripe_positions.h"
 
@@ -20,8 +21,9 @@ constexpr int kMaxBalanceMoveCount = 32;
 constexpr int kMaxPlannedMoveCount = 100;
 
 uint32_t count_running_moves(const Drive& source) {
-  return std::ranges::count_if(
-      source.groups, [&](const auto& entry) { return entry.second->stored->move_source == &source; });
+  return std::ranges::count_if(source.groups, [&](const auto& entry) {
+    return entry.second->stored->move_source == &source || is_moving_locally(*entry.second, source);
+  });
 }
 
 DriveList list_fullest_drives_first(const ClusterState& state) {
@@ -186,6 +188,8 @@ void ReplicaMover::start_move(Group& group, Drive& source, Drive& destination) {
   metadata.move_source = &source;
   metadata.move_destination = &destination;
   state_.add_assignment(group, destination);
+  // R8: after a local move it must return if the copy finds damage, even if it came by one itself.
+  group.find_assignment(source.get_uuid())->has_displaced_member = false;
   // Charged now, so that the next choice sees it.
   state_.update_allocations(group);
   std::vector<Group::DriveAllocation> allocations = group.allocations;

@@ -141,9 +141,13 @@ class ExtentBuilder {
                });
   }
 
+  bool is_below_size_limit(const Group& group) const {
+    return group.provisioned_bytes + column_bytes_ <= group_limit_bytes_;
+  }
+
   bool can_hold_column(const Group& group) const {
-    return group.provisioned_bytes + column_bytes_ <= group_limit_bytes_ &&
-           group.get_active().copy_count() == copy_count_ && !used_groups_.contains(group.get_id()) &&
+    return is_below_size_limit(group) && group.get_active().copy_count() == copy_count_ &&
+           !used_groups_.contains(group.get_id()) &&
            std::ranges::all_of(
                group.allocations,
                [&](const Group::DriveAllocation& allocation) { return has_free_space(*allocation.drive); }) &&
@@ -164,10 +168,14 @@ class ExtentBuilder {
     std::pair<Group*, double> best{nullptr, 0};
     double best_rank = 0;
     for (const auto& [id, group] : first.groups) {
-      if (!is_allocated_on(*group, drives) || !can_hold_column(*group)) continue;
+      if (!is_below_size_limit(*group) || !is_allocated_on(*group, drives) ||
+          !std::ranges::all_of(group->allocations,
+                               [](const auto& allocation) { return allocation.drive->load_key.has_value(); }))
+        continue;
       const double score = get_score(*group);
       const double rank = score + std::max(get_physical_share(*group, first) - kGroupScore, 0.0);
-      if (best.first != nullptr && rank >= best_rank) continue;
+      // The last condition costs a dozen cache misses, so only a group that would win gets to it.
+      if ((best.first != nullptr && rank >= best_rank) || !can_hold_column(*group)) continue;
       best = {group, score};
       best_rank = rank;
     }

@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "base/quoted_text.h"
+#include "manager/groups/local_move.h"
 #include "manager/groups/unreadable_blocks.h"
 #include "manager/placement/stripe_positions.h"
 
@@ -62,8 +63,18 @@ bool RebalancePlanner::improves_balance(const Drive& source, const Drive& destin
          std::max(kMinDifferenceFactor * moved_load, load_tolerance_);
 }
 
+DestinationFilter RebalancePlanner::make_move_filter(const Group& group, const Drive& source) const {
+  DestinationFilter filter = placement_.make_move_filter(group, source);
+  if (may_move_locally(state_, group, source)) {
+    std::erase(filter.members, &source);
+    filter.needs_distinct_rack = false;
+  }
+  return filter;
+}
+
 std::optional<double> RebalancePlanner::compute_move_cost(const Group& group, const Drive& source,
                                                           const Drive& destination) const {
+  if (source.target == destination.target) return 0;
   const double capacity_fraction = placement_.get_capacity().get_capacity_fraction(*destination.target);
   const std::vector<const Volume*> volumes = sample_volumes(group);
   const double weight = 1 / static_cast<double>(volumes.size());
@@ -88,15 +99,16 @@ std::optional<BalanceMove> RebalancePlanner::choose_move(const Drive& source) co
   std::pair<bool, double> best_rank;
   for (Group* group : list_movable_groups(source)) {
     const uint32_t copy_count = group->get_active().copy_count();
-    const bool shares_rack =
-        shares_rack_with_mirror(*group, source) && placement_.has_enough_racks(copy_count);
+    const bool shares_rack = shares_rack_with_mirror(*group, source) &&
+                             placement_.has_enough_racks(copy_count) &&
+                             !may_move_locally(state_, *group, source);
     const double min_difference = kMinDifferenceFactor * get_load(source, group->provisioned_bytes);
     if (!shares_rack && max_difference <= std::max(min_difference, load_tolerance_)) continue;
     BalanceMove move{.groups = list_inseparable_groups(state_, *group)};
     if (!std::ranges::all_of(move.groups,
                              [&](const Group* member) { return can_start_move(state_, *member, source); }))
       continue;
-    DestinationFilter filter = placement_.make_move_filter(*group, source);
+    DestinationFilter filter = make_move_filter(*group, source);
     for (const Group* member : std::span(move.groups).subspan(1)) {
       filter.provisioned_bytes += member->provisioned_bytes;
       filter.used_bytes += member->used_bytes;
@@ -113,7 +125,7 @@ std::optional<BalanceMove> RebalancePlanner::choose_move(const Drive& source) co
     }
     move.destination = placement_.choose_copy_destination(*group, filter);
     const auto accepts_destination = [&](const Group* member) {
-      return placement_.make_move_filter(*member, source).accepts_drive(*move.destination, state_.get_time());
+      return make_move_filter(*member, source).accepts_drive(*move.destination, state_.get_time());
     };
     if (move.destination == nullptr || !std::ranges::all_of(move.groups, accepts_destination)) continue;
     if (shares_rack) return move;
@@ -134,14 +146,14 @@ std::string RebalancePlanner::find_obstacle() const {
     for (const auto& [uuid, destination] : source->target->drives) {
       if (!destination->load_key || destination->provisioned_bytes != 0) continue;
       for (const Group* group : list_movable_groups(*source)) {
-        if (group->get_copy_count() < target_count ||
+        if (group->get_copy_count() < target_count || may_move_locally(state_, *group, *source) ||
             !improves_balance(
                 *source, *destination,
                 std::max(group->provisioned_bytes, placement_.get_capacity().get_group_limit_bytes())))
           continue;
         return fmt::format(
-            "drive {} of {} stays empty: a replica moves only to another target, and all {} targets have a "
-            "copy; new volumes will use the drive, or add a target and repeat the rebalance",
+            "drive {} of {} stays empty: all {} usable targets have a copy, and a replica moves within its "
+            "target only if the other targets and copies are healthy; see `twinblock cluster status`",
             quote_text(destination->stored->path()), source->target->get_name(), target_count);
       }
     }

@@ -34,6 +34,7 @@ class RebalancePlanner {
  private:
   double get_load(const Drive& drive, uint64_t size_bytes) const;
   bool improves_balance(const Drive& source, const Drive& destination, uint64_t size_bytes) const;
+  DestinationFilter make_move_filter(const Group& group, const Drive& source) const;
   // Empty if the move would give the destination far more than its share of the group's volumes.
   std::optional<double> compute_move_cost(const Group& group, const Drive& source,
                                           const Drive& destination) const;

@@ -30,18 +30,21 @@ def test_shards_are_balanced_until_the_drives_fill(start_cluster):
     assert max(provisioned_bytes) / min(provisioned_bytes) < 1.15
 
 
-@known_issue("a replica moves only to a target that has no replica of its group")
 def test_rebalance_fills_new_drives_with_as_many_targets_as_copies(start_cluster):
     cluster = start_cluster(targets=2, drive_size="1G")
     cluster.create_volume("data", size="512M")
+    fill_volume(cluster, "data", 32 * MIB)
     for target_id in cluster.list_process_ids("target"):
         cluster.run("drive", "add", target_id, cluster.get_drive_path(target_id, 2), size="1G")
         cluster.run("target", "restart", target_id)
-    assert_refused(cluster.run("cluster", "rebalance", check=False), "stays empty")
+    cluster.run("cluster", "rebalance")
     drives = [drive for target in cluster.get_status()["targets"] for drive in target["drives"]]
     assert len(drives) == 4
-    with expect_defect():
-        assert all(drive["replica_count"] > 0 for drive in drives)
+    assert all(drive["replica_count"] > 0 for drive in drives)
+    provisioned_bytes = [drive["provisioned_bytes"] for drive in drives]
+    assert max(provisioned_bytes) / min(provisioned_bytes) < 1.3
+    check_volume(cluster, "data", 32 * MIB)
+    cluster.run("volume", "verify", "data")
 
 
 def test_rebalance_follows_its_dry_run_and_keeps_the_stripe_width(start_cluster):

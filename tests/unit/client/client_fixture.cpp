@@ -49,9 +49,10 @@ void ClientTest::add_target(const std::string& name) {
   start_target(targets_.back());
 }
 
-void ClientTest::start_target(Target& target) {
+void ClientTest::start_target(Target& target, const std::shared_ptr<sim::Disk>& second_disk) {
   std::vector<std::unique_ptr<Drive>> drives;
   drives.push_back(target.disk->open(target.process));
+  if (second_disk != nullptr) drives.push_back(second_disk->open(target.process));
   const std::string& name = target.process.get_name();
   target.shard =
       std::move(*start_target_shard(target.process, target.process.get_networks(), std::move(drives),

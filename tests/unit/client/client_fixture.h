@@ -42,7 +42,7 @@ class ClientTest : public testing::Test {
 
   void restart_manager();
   void add_target(const std::string& name);
-  void start_target(Target& target);
+  void start_target(Target& target, const std::shared_ptr<sim::Disk>& second_disk = nullptr);
   // Adds a shard without drives to the target of a replica.
   std::unique_ptr<TargetShard> start_second_shard(int replica_index);
   pb::AdminReply run_admin(const pb::AdminRequest& request);

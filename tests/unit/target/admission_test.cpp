@@ -45,6 +45,24 @@ TEST_F(TargetTest, ServesNeitherEpochBetweenInstallAndActivation) {
   EXPECT_EQ(get_code(0, make_write(0, {1, 1}, 'a')), ErrorCode::kNotReady);
 }
 
+TEST_F(TargetTest, DefersRefusalUntilTheActivationAndExecutesNothing) {
+  const RawRequest stale_write = make_write(0, {1, 1}, 'a');
+  RawClient& client = get_client(0, kWriter);
+  plan_epoch({{0}, {1}});
+  send_install(0);
+  simulation.run_for(5ms);
+  const uint32_t stale_id = client.send(stale_write);
+  const uint32_t early_id = client.send(make_write(0, {1, 1}, 'a'));
+  simulation.run_for(20ms);
+  EXPECT_EQ(client.get_reply_count(), 0);
+  pb::TargetUpdate update;
+  *update.add_activations() = record;
+  send_update(0, update);
+  EXPECT_EQ(simulation.run_task(client.receive(stale_id, 10ms)).data, record.SerializeAsString());
+  EXPECT_EQ(simulation.run_task(client.receive(early_id, 1ms)).header.code, ErrorCode::kNotReady);
+  EXPECT_EQ(read_block(0, 0), "unwritten");
+}
+
 TEST_F(TargetTest, FormerReplicaHandsOutRecordAndSingleReplicaRefusesWrites) {
   const RawRequest stale_read = make_request(Opcode::kRead, kWriter);
   activate_epoch({{1}});

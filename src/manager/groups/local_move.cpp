@@ -1,0 +1,24 @@
+#include "manager/groups/local_move.h"
+
+#include "manager/groups/lost_blocks.h"
+#include "manager/groups/unreadable_blocks.h"
+
+namespace twinblock::manager {
+
+bool may_move_locally(const ClusterState& state, const Group& group, const Drive& source) {
+  const ReplicaAssignment* assignment = group.find_assignment(source.get_uuid());
+  // A dry run moves a group without adding an assignment.
+  const bool has_unique_blocks = assignment != nullptr && may_hold_lost_versions(group, *assignment);
+  return std::ssize(state.targets) <= group.get_copy_count() && !has_unique_blocks &&
+         !has_unreadable_blocks(group) && std::ranges::all_of(group.allocations, [](const auto& allocation) {
+           return allocation.drive->is_placeable();
+         });
+}
+
+bool is_moving_locally(const Group& group, const Drive& source) {
+  return std::ranges::any_of(group.allocations, [&](const Group::DriveAllocation& allocation) {
+    return allocation.is_copying && allocation.drive != &source && allocation.drive->target == source.target;
+  });
+}
+
+}  // namespace twinblock::manager
