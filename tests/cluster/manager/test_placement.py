@@ -4,9 +4,7 @@ import json
 
 import pytest
 
-from harness.known_issue import expect_defect, known_issue
 from metadata_support import wait_for_running_targets
-from operations_support import assert_refused
 from recovery_support import MIB, check_volume, fill_volume
 
 

@@ -1,4 +1,5 @@
 // When nodes hear of the epoch of a failover.
+#include "manager/groups/group_announcer.h"
 #include "unit/manager/manager_fixture.h"
 
 namespace twinblock::manager {
@@ -27,18 +28,39 @@ class AnnouncementTest : public MirrorFixture {
   uint32_t group_id = 0;
 };
 
-TEST_F(AnnouncementTest, FollowsTheConfirmationsOfTheReplicas) {
-  EXPECT_EQ(node->epochs.at(group_id), 1);
-  for (StubTarget& target : targets) {
-    if (target.is_holding_updates) target.release_updates();
-  }
-  simulation.run_for(50ms);
+TEST_F(AnnouncementTest, DoesNotWaitForTheConfirmationsOfTheReplicas) {
   EXPECT_EQ(node->epochs.at(group_id), 2);
 }
 
-TEST_F(AnnouncementTest, WaitsForThemAtMostTwoSeconds) {
-  simulation.run_for(2s);
-  EXPECT_EQ(node->epochs.at(group_id), 2);
+// Target 1 fails while target 2 does not confirm its installs, so its groups activate in two rounds.
+class GroupAnnouncerTest : public ManagerFixture {
+ protected:
+  void SetUp() override {
+    options.groups_per_volume = 32;
+    start_cluster(8);
+    create_volume("v", kGiB);
+    StubNode& node = add_node("node");
+    ASSERT_TRUE(attach(node, "EXCLUSIVE").is_ok());
+    simulation.run_for(3s);
+    node.delta_count = 0;
+    targets[1].is_holding_updates = true;
+    targets[0].crash();
+    simulation.run_for(GroupAnnouncer::kMaxDelay / 2);
+  }
+};
+
+TEST_F(GroupAnnouncerTest, PendingEpochDelaysOtherRecordsOnlyBriefly) {
+  EXPECT_EQ(nodes[0].delta_count, 0);
+  simulation.run_for(GroupAnnouncer::kMaxDelay);
+  EXPECT_EQ(nodes[0].delta_count, 1);
+}
+
+TEST_F(GroupAnnouncerTest, FailoverInSeveralRoundsTakesOneDelta) {
+  targets[1].release_updates();
+  simulation.run_for(GroupAnnouncer::kMaxDelay / 2);
+  EXPECT_EQ(nodes[0].delta_count, 1);
+  simulation.run_for(100ms);
+  EXPECT_EQ(nodes[0].delta_count, 1);
 }
 
 }  // namespace
