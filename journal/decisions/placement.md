@@ -75,9 +75,21 @@ does nothing for a full cluster. The cost is that four drives of a half-full tar
 
 ## Known weakness
 
-A move needs a destination on another target, because source and destination are both replicas while it runs. A
-cluster with only as many targets as copies cannot drain a drive.
-`cluster rebalance` now fails and says so. Dropping the source first was not built, because the group would have one complete copy during each move.
+A cluster with only as many targets as copies cannot drain a drive, and does not relieve a filling one. Only a rebalance makes local moves.
+
+## Local moves
+
+With as many targets as copies, `cluster rebalance` left new drives empty, because no other target could be the destination.
+
+| Option | Verdict |
+|---|---|
+| Both drives of the target in one serving epoch | Not built. Clients and targets count replicas as targets (G1), and address a replica by its shard, so nodes of 1.1.0 could not use it. |
+| A copy inside the target, before the epoch | Not built: a second copy algorithm, and a replica that no epoch names. |
+| Drop the source first | Rejected at first, because a failure of the mirror would need an operator. |
+| The same, with the handover and automatic salvage of R9 (chosen) | R9 excluded a successor on the evicted drive's target, although the salvage of R10 already reads several drives of one. |
+
+`LocalMoveTest` fails the mirror's drive during a move, and damages its blocks. Reading the code found one trap: R8 lets a drive that has displaced
+another of its target leave as superfluous, so the source of a group's second local move would not have returned to repair its mirror. A move now clears that flag.
 
 ## Growth
 
