@@ -1,7 +1,7 @@
 // Tells the nodes about activated epochs, with one delta per node for a whole failover.
 //
 // The groups of a failed target activate in several rounds, because their shards confirm one after another. A
-// delta to each of 1,200 nodes takes the leader about 15 ms, which would delay every later round. So the
+// delta to each of 1,200 nodes takes the leader about 30 ms, which would delay every later round. So the
 // records wait until no epoch is pending (journal/decisions/failover-latency.md).
 #pragma once
 
@@ -15,7 +15,7 @@ namespace twinblock::manager {
 class GroupAnnouncer {
  public:
   // The longest that a pending epoch delays the announcement of another group.
-  static constexpr Duration kMaxDelay = 20ms;
+  static constexpr Duration kMaxDelay = 50ms;
 
   GroupAnnouncer(ClusterState& state, Outbox& outbox) : state_(state), outbox_(outbox) {}
 
