@@ -26,7 +26,7 @@ extern "C" {
 #define TWINBLOCK_SECTOR_SIZE 512
 #define TWINBLOCK_BLOCK_SIZE 4096
 #define TWINBLOCK_MAX_TRANSFER_SIZE (32 << 20) /* Of one read or write. */
-#define TWINBLOCK_MAX_PENDING_REQUESTS 4096    /* Per volume. */
+#define TWINBLOCK_MAX_PENDING_REQUESTS 4096    /* Per volume, and per queue. */
 #define TWINBLOCK_MAX_BUFFER_COUNT 1024        /* Of one vectored request. */
 #define TWINBLOCK_MAX_NAME_LENGTH 64
 
@@ -110,7 +110,8 @@ typedef struct twinblock_node_options {
 TWINBLOCK_API twinblock_status twinblock_open_node(const twinblock_node_options* options,
                                                    twinblock_node** node);
 /* Detaches the remaining volumes and frees the node, also if a detach fails. No other call on the node or its
- * volumes may be in progress. Pending callbacks run first, and their submits fail with TWINBLOCK_FENCED. */
+ * volumes may be in progress. Pending callbacks run first, and their submits fail with TWINBLOCK_FENCED.
+ * While one of its queues is open, it fails with TWINBLOCK_BUSY and changes nothing. */
 TWINBLOCK_API twinblock_status twinblock_close_node(twinblock_node* node);
 /* For TWINBLOCK_THREADING_CALLER: runs the event loop until a callback has run or `timeout_us` have passed. 0
  * does not wait, and a negative value waits indefinitely. `callback_count` may be NULL. */
@@ -320,6 +321,30 @@ typedef struct twinblock_io_request {
 /* As twinblock_submit. It also copies the array `buffers`. */
 TWINBLOCK_API twinblock_status twinblock_submit_io(twinblock_volume* volume,
                                                    const twinblock_io_request* request);
+
+/* ---- Queues, since API level 3. A queue runs IO of a node's volumes on the thread that opened it, with an
+ * event loop and target connections of its own. Blocks are linearizable across the node and all its queues.
+ */
+
+typedef struct twinblock_queue twinblock_queue;
+
+/* For a node with TWINBLOCK_THREADING_LIBRARY. Only the calling thread may use the queue. Poll it while it
+ * has pending requests, which can delay overlapping writes of other threads. An idle queue needs no polling.
+ */
+TWINBLOCK_API twinblock_status twinblock_open_queue(twinblock_node* node, twinblock_queue** queue);
+/* Runs the callbacks of the pending requests, whose submits fail with TWINBLOCK_FENCED, and frees the queue.
+ */
+TWINBLOCK_API twinblock_status twinblock_close_queue(twinblock_queue* queue);
+/* As twinblock_submit_io, but the callback runs inside twinblock_poll_queue or twinblock_close_queue. It must
+ * not call these two. Do not call this once a detach of `volume` has begun. A detach does not wait for the
+ * requests of queues: those that it interrupts fail like the requests of a fenced attachment. */
+TWINBLOCK_API twinblock_status twinblock_submit_queue_io(twinblock_queue* queue, twinblock_volume* volume,
+                                                         const twinblock_io_request* request);
+/* As twinblock_poll. */
+TWINBLOCK_API twinblock_status twinblock_poll_queue(twinblock_queue* queue, int64_t timeout_us,
+                                                    size_t* callback_count);
+/* As twinblock_get_poll_descriptor. It is valid until twinblock_close_queue. */
+TWINBLOCK_API twinblock_status twinblock_get_queue_descriptor(twinblock_queue* queue, int* file_descriptor);
 
 /* ---- Blocking IO */
 

@@ -9,13 +9,14 @@
 
 #include "capi/node_loop.h"
 
-// Only the atomic members may be used outside the thread of the event loop.
+// Only the atomic members and shared_attachment may be used outside the thread of the event loop.
 struct twinblock_volume {
   twinblock_volume(twinblock_node& owner, twinblock::Environment& environment)
       : node(owner), idle_notification(environment) {}
 
   twinblock_node& node;
   std::unique_ptr<twinblock::Attachment> attachment;
+  std::shared_ptr<twinblock::SharedAttachment> shared_attachment;  // Null with TWINBLOCK_THREADING_CALLER.
   twinblock::WaitQueue idle_notification;
   twinblock_event_callback event_callback = nullptr;
   void* event_user_data = nullptr;
@@ -35,6 +36,7 @@ struct twinblock_node {
   std::list<twinblock_volume> volumes;
   twinblock::WaitQueue idle_notification{loop->get_environment()};
   std::atomic<uint32_t> pending_call_count = 0;  // Asynchronous attach and detach calls.
+  std::atomic<uint32_t> open_queue_count = 0;
   std::atomic<bool> is_closing = false;
 };
 
@@ -43,6 +45,10 @@ namespace twinblock {
 // Converts `status`, and keeps its message for twinblock_get_last_error.
 twinblock_status report_status(const Status& status);
 twinblock_status report_null_argument(std::string_view parameter_names);
+
+// See twinblock_poll and twinblock_get_poll_descriptor.
+twinblock_status poll_loop(NodeLoop& loop, int64_t timeout_us, size_t* callback_count);
+twinblock_status get_loop_descriptor(NodeLoop& loop, int& file_descriptor);
 
 // Waits for the pending attach and detach calls first, and frees the volumes.
 Task<Status> detach_all_volumes(twinblock_node& node);

@@ -54,11 +54,27 @@ class NodeLoop::Completion {
 Result<std::unique_ptr<NodeLoop>> NodeLoop::create(const NodeConfig& config, bool has_own_thread) {
   auto loop = std::make_unique<NodeLoop>();
   loop->has_own_thread_ = has_own_thread;
-  TWINBLOCK_RETURN_IF_ERROR(has_own_thread ? loop->start_thread(config) : loop->create_state(config));
-  loop->process_hook_.emplace(ProcessHook::Functions{std::bind_front(&NodeLoop::pause_thread, loop.get()),
-                                                     std::bind_front(&NodeLoop::resume_thread, loop.get()),
-                                                     std::bind_front(&NodeLoop::halt_thread, loop.get())});
+  loop->config_ = config;
+  TWINBLOCK_RETURN_IF_ERROR(loop->start_loop());
   return loop;
+}
+
+Result<std::unique_ptr<NodeLoop>> NodeLoop::create_queue_loop() const {
+  if (!has_own_thread_)
+    return Status(ErrorCode::kInvalidArgument, "twinblock_open_queue requires TWINBLOCK_THREADING_LIBRARY");
+  auto loop = std::make_unique<NodeLoop>();
+  loop->config_ = config_;
+  loop->queue_node_ = state_->node->get_shared_node();
+  TWINBLOCK_RETURN_IF_ERROR(loop->start_loop());
+  return loop;
+}
+
+Status NodeLoop::start_loop() {
+  TWINBLOCK_RETURN_IF_ERROR(has_own_thread_ ? start_thread() : create_state());
+  process_hook_.emplace(ProcessHook::Functions{std::bind_front(&NodeLoop::pause_thread, this),
+                                               std::bind_front(&NodeLoop::resume_thread, this),
+                                               std::bind_front(&NodeLoop::halt_thread, this)});
+  return {};
 }
 
 NodeLoop::~NodeLoop() {
@@ -79,33 +95,40 @@ uint64_t NodeLoop::get_unique_thread_id() {
   return kId;
 }
 
-Status NodeLoop::create_state(const NodeConfig& config) {
+Status NodeLoop::create_state() {
   loop_thread_id_ = get_unique_thread_id();
-  auto runtime = create_cluster_runtime(config.cluster);
+  auto runtime = create_cluster_runtime(config_.cluster);
   if (!runtime.is_ok()) return runtime.get_status();
   state_ = std::make_unique<State>(State{std::move(runtime->environment), std::move(runtime->transport)});
-  state_->node = create_client_node(get_environment(), state_->transport->get_networks(),
-                                    {config.node_name, config.cluster.manager_addresses});
+  const ClusterNetworks networks = state_->transport->get_networks();
+  const PostFunction post = std::bind_front(&UringEnvironment::post, state_->environment.get());
+  if (queue_node_) {
+    state_->queue = create_client_queue(get_environment(), networks.data, post, queue_node_);
+  } else {
+    state_->node = create_multi_queue_node(get_environment(), networks,
+                                           {config_.node_name, config_.cluster.manager_addresses},
+                                           has_own_thread_ ? post : nullptr);
+  }
   state_->tasks = std::make_unique<TaskScope>(get_environment());
   return {};
 }
 
-Status NodeLoop::start_thread(const NodeConfig& config) {
+Status NodeLoop::start_thread() {
   Completion startup;
   try {
-    thread_ = std::thread(&NodeLoop::run_thread, this, std::cref(config), std::ref(startup));
+    thread_ = std::thread(&NodeLoop::run_thread, this, std::ref(startup));
   } catch (const std::system_error& error) {
     return make_system_error(error.code().value(), "create the thread of the event loop");
   }
   return startup.wait(is_halted_);
 }
 
-void NodeLoop::run_thread(const NodeConfig& config, Completion& startup) {
+void NodeLoop::run_thread(Completion& startup) {
   sigset_t signals;
   sigfillset(&signals);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);  // They belong to the application's threads.
   pthread_setname_np(pthread_self(), "twinblock");
-  const Status status = create_state(config);
+  const Status status = create_state();
   startup.complete(status);
   if (!status.is_ok()) return;
   const std::lock_guard activity_lock(activity_mutex_);
@@ -173,11 +196,13 @@ Status NodeLoop::check_caller(bool is_blocking) const {
     return {ErrorCode::kInvalidArgument, "a log callback must not use a node or a volume"};
   if (!is_loop_thread()) {
     if (has_own_thread_) return {};
+    if (queue_node_) return {ErrorCode::kInvalidArgument, "only the thread that opened the queue may use it"};
     return {ErrorCode::kInvalidArgument,
             "with TWINBLOCK_THREADING_CALLER, only the thread that opened the node may use it"};
   }
   if (is_blocking && is_in_callback_) {
-    return {ErrorCode::kInvalidArgument, "a callback must not call a blocking function of its node"};
+    return make_error(ErrorCode::kInvalidArgument, "a callback must not call a blocking function of its {}",
+                      queue_node_ ? "queue" : "node");
   }
   return {};
 }

@@ -8,17 +8,20 @@
 #include <thread>
 
 #include "capi/process_events.h"
-#include "client/control/client_node.h"
+#include "client/queues/client_queue.h"
 #include "config/cluster_config.h"
 #include "io/task_scope.h"
 #include "server/transport/cluster_transport.h"
 
 namespace twinblock {
 
-// A ClientNode and its event loop, run by a thread of its own or by the thread that created it.
+// A ClientNode and its event loop, run by a thread of its own or by the thread that created it. Or one of the
+// queues of a node and its event loop, run by the thread that created it.
 class NodeLoop {
  public:
   static Result<std::unique_ptr<NodeLoop>> create(const NodeConfig& config, bool has_own_thread);
+  // For the calling thread.
+  Result<std::unique_ptr<NodeLoop>> create_queue_loop() const;
   ~NodeLoop();
 
   // Fails if this thread may not submit work, or may not block.
@@ -34,6 +37,11 @@ class NodeLoop {
   void start_task(Function create_task) {
     if (!is_loop_thread())
       return post([this, create_task = std::move(create_task)]() mutable { spawn(create_task()); });
+    run_task(create_task);
+  }
+  // The same, on the loop's thread.
+  template <typename Function>
+  void run_task(Function&& create_task) {
     const auto lock = lock_activity();
     spawn(create_task());
     if (!is_in_callback_) state_->environment->signal_wait_descriptor();
@@ -47,6 +55,11 @@ class NodeLoop {
   // On the loop's thread.
   Environment& get_environment() const { return *state_->environment; }
   ClientNode& get_node() const { return *state_->node; }
+  ClientQueue& get_queue() const { return *state_->queue; }
+  // Null unless the node supports queues.
+  std::shared_ptr<SharedAttachment> get_shared_attachment(AttachmentId attachment_id) const {
+    return has_own_thread_ ? state_->node->get_shared_attachment(attachment_id) : nullptr;
+  }
   void spawn(Task<> task) { state_->tasks->spawn(std::move(task)); }
   template <typename Function>
   void run_application_callback(Function callback) {
@@ -64,16 +77,18 @@ class NodeLoop {
   struct State {
     std::unique_ptr<UringEnvironment> environment;
     std::unique_ptr<ClusterTransport> transport;
-    std::unique_ptr<ClientNode> node;
+    std::unique_ptr<MultiQueueNode> node;  // Exactly one of these two is set.
+    std::unique_ptr<ClientQueue> queue;
     std::unique_ptr<TaskScope> tasks;
   };
   class Completion;
 
   // Unlike std::thread::id, it is not reused after the thread has ended.
   static uint64_t get_unique_thread_id();
-  Status create_state(const NodeConfig& config);
-  Status start_thread(const NodeConfig& config);
-  void run_thread(const NodeConfig& config, Completion& startup);
+  Status start_loop();
+  Status create_state();
+  Status start_thread();
+  void run_thread(Completion& startup);
   std::unique_lock<std::timed_mutex> lock_activity();
   void pause_thread();
   void resume_thread();
@@ -81,6 +96,8 @@ class NodeLoop {
   static Task<> complete_task(Task<Status> task, Completion& completion);
 
   std::unique_ptr<State> state_;
+  NodeConfig config_;
+  std::shared_ptr<SharedNode> queue_node_;  // Set for the loop of a queue.
   uint64_t fork_generation_ = get_fork_generation();
   uint64_t loop_thread_id_ = 0;
   bool has_own_thread_ = false;

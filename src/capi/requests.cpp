@@ -1,6 +1,4 @@
-#include <vector>
-
-#include "capi/handles.h"
+#include "capi/request.h"
 #include "capi/sized_struct.h"
 
 namespace twinblock {
@@ -12,14 +10,6 @@ namespace {
 
 static_assert(TWINBLOCK_MAX_TRANSFER_SIZE == kMaxIoSizeBytes && TWINBLOCK_BLOCK_SIZE == kBlockSize &&
               TWINBLOCK_SECTOR_SIZE == kSectorSize);
-
-struct Request : twinblock_request {
-  void* current = nullptr;
-  std::vector<iovec> buffers;     // In place of `output` or `data`, if there are several. None is empty.
-  int64_t access_generation = 0;  // That of the volume when the caller's thread accepted the request.
-  Addition addition;
-  uint64_t* previous_value = nullptr;  // Set exactly for a fetch-and-add.
-};
 
 Status check_buffer(const twinblock_request& request, const void* buffer, std::string_view name) {
   if (buffer != nullptr || request.size_bytes == 0) return {};
@@ -61,6 +51,8 @@ Status set_addition(Request& request, uint64_t addend, uint32_t flags, uint64_t*
   return {};
 }
 
+}  // namespace
+
 Result<Request> convert_io_request(const twinblock_io_request* pointer) {
   const auto source = load_sized_struct(pointer, "request");
   if (!source.is_ok()) return source.get_status();
@@ -90,7 +82,6 @@ Result<Request> convert_io_request(const twinblock_io_request* pointer) {
                     source->size_bytes, request.size_bytes);
 }
 
-// The attachment checks offsets and sizes.
 Status check_request(const Request& request) {
   switch (const int operation = load_enumerator(request.operation)) {
     case TWINBLOCK_OPERATION_READ:
@@ -110,6 +101,8 @@ Status check_request(const Request& request) {
       return make_error(ErrorCode::kInvalidArgument, "unknown operation {}", operation);
   }
 }
+
+namespace {
 
 Task<Status> create_contiguous_operation(Attachment& attachment, const twinblock_request& request,
                                          void* current) {
@@ -171,7 +164,8 @@ Task<Status> refuse_aborted_write() {
                    "a reservation command of another node has aborted the write");
 }
 
-// `request` must outlive the task.
+}  // namespace
+
 Task<Status> create_operation(Attachment& attachment, const Request& request) {
   if (is_aborted_write(attachment, request)) return refuse_aborted_write();
   if (request.previous_value != nullptr) return run_addition(attachment, request);
@@ -179,13 +173,12 @@ Task<Status> create_operation(Attachment& attachment, const Request& request) {
   return run_vectored_operation(attachment, request);
 }
 
+namespace {
+
 Task<> run_request(twinblock_volume& volume, Request request) {
   NodeLoop& loop = *volume.node.loop;
   const Status status = co_await create_operation(*volume.attachment, request);
-  // Only these can complete without suspending, and so inside twinblock_submit.
-  if (!status.is_ok() || request.size_bytes == 0) {
-    co_await sleep_for(loop.get_environment(), 0s);
-  }
+  if (may_complete_inline(request, status)) co_await sleep_for(loop.get_environment(), 0s);
   if (status.get_code() == ErrorCode::kFenced) volume.is_fenced = true;
   // Before the callback, which may submit the next request.
   if (--volume.pending_request_count == 0) volume.idle_notification.notify_all();

@@ -1,6 +1,7 @@
 // Attach, detach and the events of a volume.
-#include "capi/handles.h"
+#include "capi/request.h"
 #include "capi/sized_struct.h"
+#include "client/queues/shared_attachment.h"
 
 namespace twinblock {
 namespace {
@@ -45,8 +46,7 @@ void report_event(twinblock_volume& volume, twinblock_event_type type) {
 void publish_access(twinblock_volume& volume) {
   const Attachment& attachment = *volume.attachment;
   volume.is_fenced = attachment.is_fenced();
-  volume.access_generation =
-      attachment.is_excluded_by_preemption() ? -1 : int64_t{attachment.get_access_generation()};
+  volume.access_generation = get_accepted_generation(attachment);
 }
 
 void publish_volume_state(twinblock_volume& volume) {
@@ -63,6 +63,7 @@ Task<Status> attach_volume(twinblock_node& node, AttachRequest request, twinbloc
   Environment& environment = node.loop->get_environment();
   twinblock_volume& volume = node.volumes.emplace_back(node, environment);
   volume.attachment = std::move(*attachment);
+  volume.shared_attachment = node.loop->get_shared_attachment(volume.attachment->get_id());
   volume.event_callback = request.event_callback;
   volume.event_user_data = request.event_user_data;
   volume.size_bytes = volume.attachment->get_volume_state().volume().size_bytes();
@@ -219,5 +220,6 @@ uint64_t twinblock_get_attachment_id(const twinblock_volume* volume) {
 }
 
 bool twinblock_is_fenced(const twinblock_volume* volume) {
-  return volume == nullptr || volume->node.loop->is_inherited() || volume->is_fenced;
+  return volume == nullptr || volume->node.loop->is_inherited() || volume->is_fenced ||
+         (volume->shared_attachment && volume->shared_attachment->is_fenced());
 }

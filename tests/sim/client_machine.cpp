@@ -1,5 +1,7 @@
 #include "sim/client_machine.h"
 
+#include "sim/queued_node.h"
+
 namespace twinblock::sim {
 namespace {
 
@@ -37,8 +39,7 @@ void ClientMachine::replace_program(ClientProgram& program) {
 
 void ClientMachine::start_program() {
   if (program_ != nullptr) return program_->start();
-  client_ = create_client_node(process_, process_.get_networks(),
-                               {get_name(), list_manager_addresses(context_.scenario)});
+  client_ = create_workload_node(context_, process_, {get_name(), list_manager_addresses(context_.scenario)});
   for (Session& session : sessions_) tasks_.spawn(run_session(session));
 }
 

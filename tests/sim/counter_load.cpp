@@ -2,6 +2,7 @@
 // while the other faults of the run continue.
 #include "sim/extension.h"
 #include "sim/fault_injector.h"
+#include "sim/queued_node.h"
 
 namespace twinblock::sim {
 namespace {
@@ -34,8 +35,8 @@ class AdderNode final : public Node {
 
  private:
   void start_program() override {
-    client_ = create_client_node(process_, process_.get_networks(),
-                                 {get_name(), list_manager_addresses(context_.scenario)});
+    client_ =
+        create_workload_node(context_, process_, {get_name(), list_manager_addresses(context_.scenario)});
     tasks_.spawn(run_sessions());
   }
 

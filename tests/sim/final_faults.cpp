@@ -1,5 +1,6 @@
 // Faults that need a volume without other clients. They follow the final reads, and add to the same history.
 #include "sim/fault_injector.h"
+#include "sim/queued_node.h"
 
 namespace twinblock::sim {
 namespace {
@@ -33,8 +34,8 @@ class FinalFaults final : public Extension {
   // Returns null on a failure, which earlier faults can cause.
   std::unique_ptr<Client> attach_client(const std::string& node_name, pb::AttachmentMode mode) {
     Process& process = simulation_.add_process(node_name, Role::kClient);
-    auto node = create_client_node(process, process.get_networks(),
-                                   {node_name, list_manager_addresses(context_.scenario)});
+    auto node =
+        create_workload_node(context_, process, {node_name, list_manager_addresses(context_.scenario)});
     auto attachment = simulation_.run_task(history::RecordedAttachment::attach(
         *node, node_name, {.volume_name = volume_name_, .mode = mode, .preempt = true}, context_.recording));
     if (!attachment.is_ok()) return nullptr;

@@ -81,6 +81,7 @@ int run_main(int argument_count, char** arguments) {
       ->delimiter(',')
       ->check(CLI::IsMember(fault_names));
   app.add_flag("--destroy-data", run.destroys_data, "Let every run destroy data on any target");
+  app.add_flag("--queues", run.uses_queues, "Spread the requests of each library client over several queues");
   std::vector<std::string> disabled_rule_names;
   app.add_option("--disable-rule", disabled_rule_names, "Disable protocol rules; seeds should then fail")
       ->delimiter(',')

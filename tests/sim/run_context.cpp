@@ -19,6 +19,7 @@ std::string format_flags(const RunOptions& options) {
     flags += " --disable-rule " + list_rule_names()[to_integer(rule)];
   if (!options.allowed_faults.empty())
     flags += fmt::format(" --faults {}", fmt::join(options.allowed_faults, ","));
+  if (options.uses_queues) flags += " --queues";
   return options.destroys_data ? flags + " --destroy-data" : flags;
 }
 

@@ -19,6 +19,7 @@ struct RunOptions {
   std::set<ProtocolRule> disabled_rules;
   std::set<std::string, std::less<>> allowed_faults;  // Empty allows all.
   bool destroys_data = false;                         // Every run may destroy data on any target.
+  bool uses_queues = false;                           // See create_workload_node().
   spdlog::level::level_enum trace_level = spdlog::level::off;
 };
 

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/simulation_hooks.h"
+#include "protocol/fence_timeout.h"
 
 namespace twinblock {
 namespace {
@@ -14,19 +15,42 @@ constexpr Duration kFenceQueryDelay = 1s;
 
 AttachmentControl::AttachmentControl(NodeServices& node, const AttachOptions& options,
                                      AttachmentId attachment_id, std::function<void()> on_io_stopped)
+    : AttachmentControl(node, options, attachment_id, std::move(on_io_stopped), nullptr) {}
+
+AttachmentControl::AttachmentControl(NodeServices& queue, const std::shared_ptr<SharedAttachment>& shared,
+                                     std::function<void()> on_io_stopped)
+    : AttachmentControl(queue, shared->options, shared->id, std::move(on_io_stopped), shared) {}
+
+AttachmentControl::AttachmentControl(NodeServices& node, const AttachOptions& options,
+                                     AttachmentId attachment_id, std::function<void()> on_io_stopped,
+                                     const std::shared_ptr<SharedAttachment>& queue_source)
     : node_(node),
       environment_(node.get_clock().get_environment()),
+      link_(create_link(options, attachment_id, queue_source)),
       mode_(options.mode),
       attach_timeout_(options.attach_timeout),
       on_io_stopped_(std::move(on_io_stopped)),
-      io_state_(node.get_clock(), options.io_timeout) {
+      io_state_(node.get_clock(), options.io_timeout, link_.get(),
+                link_ ? &link_->get_shared()->written_blocks : nullptr) {
+  io_state_.requester.post = node.get_post_function();
   io_state_.is_exclusive = mode_ == pb::ATTACHMENT_MODE_EXCLUSIVE;
   io_state_.requester.attachment_id = attachment_id;
   io_state_.requester.can_write = mode_ != pb::ATTACHMENT_MODE_READ_ONLY;
   io_state_.requester.on_fenced_by_target = [this] { fence("was fenced: a target rejects it"); };
   io_state_.requester.on_access_reported = [this](const WriteAccess& access) {
-    if (access > access_) set_access(access);
+    if (access > access_)
+      set_access(update_access([&](const WriteAccess& known) { return std::max(known, access); }));
   };
+}
+
+std::unique_ptr<AttachmentLink> AttachmentControl::create_link(
+    const AttachOptions& options, AttachmentId attachment_id,
+    const std::shared_ptr<SharedAttachment>& queue_source) {
+  if (!node_.get_post_function()) return nullptr;
+  TWINBLOCK_CHECK(!options.returns_before_fence);
+  return std::make_unique<AttachmentLink>(
+      queue_source ? queue_source : std::make_shared<SharedAttachment>(options, attachment_id),
+      queue_source != nullptr, node_.get_post_function(), [this] { apply_shared_changes(); });
 }
 
 void AttachmentControl::set_initial_state(const pb::VolumeState& state) {
@@ -34,11 +58,50 @@ void AttachmentControl::set_initial_state(const pb::VolumeState& state) {
   update_state(state);
   change_notification_.unlink();
   has_unconfirmed_access_ = false;
+  if (link_) apply_shared_changes();
 }
 
 AttachmentControl::~AttachmentControl() {
   TWINBLOCK_CHECK(started_io_count_ == 0);
+  if (link_ && !is_queue()) link_->publish_fence("is closed");
   node_.remove_attachment(get_id());
+}
+
+void AttachmentControl::apply_shared_changes() {
+  if (!link_->take_change()) return;
+  if (is_queue()) update_state(*link_->get_volume_state());
+  if (const WriteAccess access = link_->get_access(); access != access_) set_access(access);
+  apply_shared_fence();
+  if (is_fenced()) return;
+  limits_.update_waiting_requests();
+  for (const auto& [group_id, channel] : channels_) channel->get_rollback_guard().apply_shared_changes();
+}
+
+void AttachmentControl::apply_shared_fence() {
+  if (link_ && link_->get_shared()->is_fenced() && !is_fenced()) fence(link_->get_fence_reason());
+}
+
+void AttachmentControl::collect_queue_observations() {
+  if (!link_) return;
+  for (const auto& [group_id, channel] : channels_) channel->get_rollback_guard().collect_observations();
+}
+
+void AttachmentControl::run_tick(TimePoint now) {
+  load_meter_.run_tick(now, has_started_io());
+  if (!link_ || is_queue() || is_fenced()) return;
+  for (const auto& [group_id, channel] : channels_) channel->assist_queues();
+}
+
+void AttachmentControl::handle_pause(Duration gap) {
+  if (mode_ != pb::ATTACHMENT_MODE_SHARED || is_fenced() || gap < get_fence_timeout(state_.volume())) return;
+  mark_coverage("client_self_fence");
+  fence(fmt::format("fenced itself after a pause of {} ms", gap / 1ms));
+  node_.start_release(get_id(), get_volume_id());
+}
+
+void AttachmentControl::set_limit_share_count(uint32_t share_count) {
+  limits_.set_share_count(share_count);
+  if (link_) link_->notify_other_threads();
 }
 
 pb::HeldAttachment AttachmentControl::describe_attachment() const {
@@ -58,11 +121,12 @@ void AttachmentControl::update_state(const pb::VolumeState& state) {
                            state.reservation().type() != state_.reservation().type() ||
                            state.reservation().generation() != state_.reservation().generation();
   if (has_changed) environment_.schedule(change_notification_);
-  if (volume.iops_limit() != state_.volume().iops_limit() ||
-      volume.bytes_per_second_limit() != state_.volume().bytes_per_second_limit()) {
+  if (!is_queue() && (volume.iops_limit() != state_.volume().iops_limit() ||
+                      volume.bytes_per_second_limit() != state_.volume().bytes_per_second_limit())) {
     limits_.set_rates(volume.iops_limit(), volume.bytes_per_second_limit());
   }
   state_ = state;
+  if (link_ && !is_queue()) link_->publish_volume_state(state);
   if (is_fenced()) return;
 
   layout_.emplace(volume);
@@ -73,16 +137,23 @@ void AttachmentControl::update_state(const pb::VolumeState& state) {
       channel = std::make_unique<GroupChannel>(io_state_, node_.get_groups().acquire_group(group_id),
                                                get_volume_id());
   }
+  if (is_queue()) return;  // The node's thread publishes the access and the fence.
 
   const auto record =
       std::ranges::find(state.attachments(), to_integer(get_id()), &pb::AttachmentRecord::attachment_id);
   if (record != state.attachments().end()) {
     const WriteAccess access = get_write_access(*record);
-    if (std::exchange(manager_access_, access) != access)
-      set_access(access.generation < access_.generation ? access_ : access);
+    if (std::exchange(manager_access_, access) != access) {
+      set_access(update_access(
+          [&](const WriteAccess& known) { return access.generation < known.generation ? known : access; }));
+    }
   } else if (to_integer(get_id()) <= state.last_attachment_id()) {
     fence("was fenced by the manager");
   }
+}
+
+WriteAccess AttachmentControl::update_access(const std::function<WriteAccess(const WriteAccess&)>& update) {
+  return link_ ? link_->update_access(update) : update(access_);
 }
 
 void AttachmentControl::set_access(const WriteAccess& access) {
@@ -100,10 +171,14 @@ void AttachmentControl::notify_change() {
 }
 
 void AttachmentControl::stop_io(std::string_view reason) {
-  io_state_.requester.fence_status =
-      make_error(ErrorCode::kFenced, "attachment {} of volume {} {}", to_integer(get_id()),
-                 state_.volume().name(), is_detaching_ ? "is detached" : reason);
-  for (const auto& [group_id, channel] : channels_) channel->get_group().abort_steps(io_state_.requester);
+  if (is_detaching_) reason = "is detached";
+  io_state_.requester.fence_status = make_error(ErrorCode::kFenced, "attachment {} of volume {} {}",
+                                                to_integer(get_id()), state_.volume().name(), reason);
+  if (link_) link_->publish_fence(reason);
+  for (const auto& [group_id, channel] : channels_) {
+    channel->get_group().abort_steps(io_state_.requester);
+    channel->get_rollback_guard().end_waits();
+  }
   fence_notification_.notify_all();
   limits_.end_all_waits();
   on_io_stopped_();
@@ -111,6 +186,7 @@ void AttachmentControl::stop_io(std::string_view reason) {
 }
 
 void AttachmentControl::abort_io() {
+  TWINBLOCK_CHECK(!link_ && "the queues would stop later than this call");
   fence_progress_ = FenceProgress::kAborted;
   fence_notification_.notify_all();
   if (is_fenced()) return;
@@ -121,7 +197,7 @@ void AttachmentControl::abort_io() {
 void AttachmentControl::fence(std::string_view reason) {
   if (is_fenced()) return;
   stop_io(reason);
-  if (is_detaching_) return;
+  if (is_detaching_ || is_queue()) return;
   spdlog::warn("{}; all of its IO fails", io_state_.requester.fence_status);
   environment_.schedule(change_notification_);
 }
@@ -206,7 +282,8 @@ void AttachmentControl::release_groups() {
   channels_.clear();
 }
 
-Status AttachmentControl::check_usable() const {
+Status AttachmentControl::check_usable() {
+  apply_shared_fence();
   if (is_detaching_ && !is_fenced()) {
     return make_error(ErrorCode::kFenced, "volume {} is being detached", state_.volume().name());
   }

@@ -1,6 +1,6 @@
 // The state of one attachment that its IO depends on: the volume's layout and limits, the write access, the
 // fence and the resume, and the channels to the groups. It makes all of the attachment's calls to the
-// manager.
+// manager. On a node with queues, each thread has one, and they exchange their changes (Q3).
 #pragma once
 
 #include <boost/container/flat_map.hpp>
@@ -11,6 +11,7 @@
 #include "client/control/node_services.h"
 #include "client/io/volume_limits.h"
 #include "client/mirror/group_channel.h"
+#include "client/queues/shared_attachment.h"
 #include "protocol/control_channel.h"
 #include "protocol/volume_layout.h"
 
@@ -36,6 +37,9 @@ class AttachmentControl {
 
   // `on_io_stopped` runs at the fence or the abort. Call set_initial_state() before any other method.
   AttachmentControl(NodeServices& node, const AttachOptions& options, AttachmentId attachment_id,
+                    std::function<void()> on_io_stopped);
+  // For a queue. Call apply_shared_changes() before any other method.
+  AttachmentControl(NodeServices& queue, const std::shared_ptr<SharedAttachment>& shared,
                     std::function<void()> on_io_stopped);
   ~AttachmentControl();
   void set_initial_state(const pb::VolumeState& state);
@@ -65,7 +69,11 @@ class AttachmentControl {
   VolumeId get_volume_id() const { return VolumeId{state_.volume().volume_id()}; }
   const WriteAccess& get_access() const { return access_; }
   pb::HeldAttachment describe_attachment() const;
-  void run_tick(TimePoint now) { load_meter_.run_tick(now, started_io_count_ > 0); }
+  bool has_started_io() const { return started_io_count_ > 0; }
+  void run_tick(TimePoint now);
+  // F2: fences a shared attachment after a pause of its fence timeout.
+  void handle_pause(Duration gap);
+  void set_limit_share_count(uint32_t share_count);
   void add_load_to_report(pb::PeerReport& report) {
     load_meter_.add_to_report(get_id(), get_volume_id(), report);
   }
@@ -81,7 +89,16 @@ class AttachmentControl {
   // F2: probes the replicas of one group, a different one on each call.
   void send_keepalive();
 
-  // For the queues.
+  // Precondition: the node has queues.
+  const std::shared_ptr<SharedAttachment>& get_shared_attachment() const { return link_->get_shared(); }
+  // Adopts what other threads have published. It can raise the access generation and start an epoch.
+  void apply_shared_changes();
+  // Adopts only their fence.
+  void apply_shared_fence();
+  // E6: adds the commit sequences that the queues have seen to the node's groups.
+  void collect_queue_observations();
+
+  // For IoQueue.
   AttachmentIoState& get_io_state() { return io_state_; }
   VolumeLimits& get_limits() { return limits_; }
   LoadMeter& get_load_meter() { return load_meter_; }
@@ -89,7 +106,7 @@ class AttachmentControl {
   const VolumeLayout& get_layout() const { return *layout_; }
   // Valid while the caller has a ChannelUse from before the fence.
   GroupChannel& get_channel(GroupId group_id) const { return *channels_.find(group_id)->second; }
-  Status check_usable() const;
+  Status check_usable();
   // Delays `operation`, which has not started, until its group has fenced the resumed attachment.
   Task<Status> run_after_resume(const IoContext& io, GroupId group_id, Task<Status> operation) {
     if (!is_awaiting_fence_) return operation;
@@ -101,6 +118,14 @@ class AttachmentControl {
  private:
   enum class FenceProgress : uint8_t { kUnknown, kAwaited, kComplete, kAborted, kTimedOut };
 
+  AttachmentControl(NodeServices& node, const AttachOptions& options, AttachmentId attachment_id,
+                    std::function<void()> on_io_stopped,
+                    const std::shared_ptr<SharedAttachment>& queue_source);
+  std::unique_ptr<AttachmentLink> create_link(const AttachOptions& options, AttachmentId attachment_id,
+                                              const std::shared_ptr<SharedAttachment>& queue_source);
+  bool is_queue() const { return link_ && link_->is_queue(); }
+  // Returns the result of `update` for the newest access of any thread.
+  WriteAccess update_access(const std::function<WriteAccess(const WriteAccess&)>& update);
   void set_access(const WriteAccess& access);
   void notify_change();
   void stop_io(std::string_view reason);
@@ -112,6 +137,7 @@ class AttachmentControl {
 
   NodeServices& node_;
   Environment& environment_;
+  std::unique_ptr<AttachmentLink> link_;  // Null for a node without queues.
   pb::AttachmentMode mode_;
   Duration attach_timeout_;  // Also of a detach or a reservation command.
   uint64_t size_bytes_ = 0;
@@ -120,7 +146,7 @@ class AttachmentControl {
   FenceProgress fence_progress_ = FenceProgress::kUnknown;
   size_t started_io_count_ = 0;
   size_t keepalive_count_ = 0;
-  VolumeLimits limits_{environment_};
+  VolumeLimits limits_{environment_, link_ ? &link_->get_shared()->rates : nullptr};
   WaitQueue fence_notification_{environment_};
   WaitQueue idle_notification_{environment_};
   std::optional<VolumeLayout> layout_;

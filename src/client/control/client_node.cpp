@@ -2,17 +2,15 @@
 
 #include <spdlog/spdlog.h>
 
-#include "base/simulation_hooks.h"
 #include "base/version.h"
 #include "client/control/attach_call.h"
 #include "client/control/delegated_repairs.h"
 #include "client/control/shard_probe.h"
-#include "client/control/slow_replica_reporter.h"
+#include "client/control/target_reporter.h"
 #include "client/io/volume_attachment.h"
-#include "protocol/fence_timeout.h"
+#include "client/queues/multi_queue_node.h"
 #include "protocol/manager_connection.h"
 #include "protocol/names.h"
-#include "protocol/slowness.h"
 
 namespace twinblock {
 namespace {
@@ -22,12 +20,20 @@ constexpr Duration kCancellationPollInterval = 5ms;
 constexpr Duration kManagerSilenceLimit = 1500ms;
 // Every 1.5 s, against the 8 s of F2. More frequent probes outnumber the IO of a node with many attachments.
 constexpr uint64_t kTicksPerKeepalive = 6;
-constexpr Duration kReportInterval = 900ms;  // The manager keeps a report for 1.5 s.
 
-class Node final : public ClientNode, private NodeServices, private ManagerConnection::Handler {
+Task<> complete_call(Task<Status> call, std::function<void(Status)> on_completion) {
+  on_completion(co_await call);
+}
+
+class Node final : public MultiQueueNode,
+                   private NodeServices,
+                   private SharedNode::Handler,
+                   private ManagerConnection::Handler {
  public:
-  Node(Environment& environment, ClusterNetworks networks, ClientNodeOptions options)
+  // Without `post`, it supports no queues.
+  Node(Environment& environment, ClusterNetworks networks, ClientNodeOptions options, PostFunction post)
       : environment_(environment),
+        post_(std::move(post)),
         name_(std::move(options.node_name)),
         connections_(environment, networks.data, DialPolicy::kEager),
         groups_(connections_),
@@ -37,6 +43,10 @@ class Node final : public ClientNode, private NodeServices, private ManagerConne
         manager_(environment, networks.control, options.manager_addresses, this),
         tasks_(environment) {
     connections_.set_dead_connection_callback([this] { manager_.replace_silent_links(); });
+    if (!post_) return;
+    SharedNode::Handler& handler = *this;
+    shared_node_ =
+        std::make_shared<SharedNode>(handler, mailbox_.emplace(post_).get_sender(), environment.get_time());
   }
   ~Node() override { TWINBLOCK_CHECK(attachments_.empty()); }
 
@@ -58,6 +68,10 @@ class Node final : public ClientNode, private NodeServices, private ManagerConne
     return {manager_message_count_, connections_.get_attempt_counts()};
   }
   void collect_metrics(MetricsSink& sink) const override;
+  std::shared_ptr<SharedNode> get_shared_node() const override { return shared_node_; }
+  std::shared_ptr<SharedAttachment> get_shared_attachment(AttachmentId attachment_id) const override {
+    return attachments_.at(attachment_id)->get_control().get_shared_attachment();
+  }
 
  private:
   // A delta can overtake the task that waits for the AttachReply before it, so that task replays them.
@@ -68,6 +82,7 @@ class Node final : public ClientNode, private NodeServices, private ManagerConne
   PauseClock& get_clock() override { return clock_; }
   GroupDirectory& get_groups() override { return groups_; }
   const TimePoint& get_busy_time() const override { return connections_.get_busy_time(); }
+  const PostFunction& get_post_function() const override { return post_; }
   std::vector<pb::SlowRequest> list_slow_requests() const override {
     return slow_requests_.list_requests(environment_.get_time());
   }
@@ -81,6 +96,12 @@ class Node final : public ClientNode, private NodeServices, private ManagerConne
   void confirm_access(const pb::HeldAttachment& attachment) override;
   void remove_attachment(AttachmentId attachment_id) override;
 
+  void add_queue_report(QueueReport& report) override;
+  void start_detach(AttachmentId attachment_id, VolumeId volume_id, Duration timeout,
+                    std::function<void(Status)> on_completion) override {
+    tasks_.spawn(complete_call(detach(attachment_id, volume_id, timeout), std::move(on_completion)));
+  }
+
   void on_leader_connected() override;
   void on_leader_message(pb::ControlMessage& message) override;
   void fill_report(pb::PeerReport& report) override;
@@ -91,25 +112,23 @@ class Node final : public ClientNode, private NodeServices, private ManagerConne
   void register_node();
   void apply_delta(const pb::TopologyDelta& delta);
   void run_tick();
-  void report_unreachable_targets();
+  void update_revocations(const pb::CredentialRevocations& revocations);
   void report_observed_commits(const pb::TopologyDelta& delta);
   void report_activity();
-  void report_slow_replicas();
   void handle_pause(Duration gap);
   Task<> release_attachment(AttachmentId attachment_id, VolumeId volume_id);
 
   Environment& environment_;
+  PostFunction post_;
   std::string name_;
   ConnectionPool connections_;
   GroupDirectory groups_;
   PauseClock clock_;
   std::map<AttachmentId, VolumeAttachment*> attachments_;
   IntrusiveList<DeltaLog> delta_logs_;
-  std::vector<std::string> reported_targets_;
   SlowRequestRecorder slow_requests_;
-  TimePoint next_report_time_;
   TimePoint load_report_time_ = environment_.get_time();
-  SlowReplicaReporter slow_replicas_;
+  TargetReporter target_reporter_{connections_, groups_};
   ShardProbes probes_{connections_};
   uint64_t tick_count_ = 0;
   uint64_t session_count_ = 0;
@@ -121,6 +140,9 @@ class Node final : public ClientNode, private NodeServices, private ManagerConne
   TaskScope tasks_;
   Duration cancellation_timeout_{};
   TaskScope cancellations_{environment_};
+  std::set<uint64_t> revoked_serials_;  // These three are for the queues.
+  std::optional<Mailbox> mailbox_;
+  std::shared_ptr<SharedNode> shared_node_;
 };
 
 Task<Result<std::unique_ptr<VolumeAttachment>>> Node::create_attachment(const AttachOptions& options,
@@ -269,10 +291,29 @@ void Node::on_leader_message(pb::ControlMessage& message) {
   const std::shared_ptr<const pb::TopologyDelta> delta(message.release_topology_delta());
   for (DeltaLog& log : delta_logs_) log.deltas.push_back(delta);
   apply_delta(*delta);
-  if (delta->has_revocations()) connections_.update_revoked_serials(delta->revocations());
+  if (delta->has_revocations()) update_revocations(delta->revocations());
   for (const pb::RepairDelegation& delegation : delta->repair_delegations())
     delegated_repairs_.add_delegation(delegation);
   if (!delta->commit_queries().empty()) report_observed_commits(*delta);
+}
+
+void Node::update_revocations(const pb::CredentialRevocations& revocations) {
+  connections_.update_revoked_serials(revocations);
+  if (!shared_node_) return;
+  apply_revocations(revocations, revoked_serials_);
+  shared_node_->set_revoked_serials(revoked_serials_);
+}
+
+void Node::add_queue_report(QueueReport& report) {
+  report.read_metrics.move_counts_to(read_metrics_);
+  report.write_metrics.move_counts_to(write_metrics_);
+  for (auto& [id, load] : report.loads) {
+    if (const auto entry = attachments_.find(id); entry != attachments_.end())
+      load.move_counts_to(entry->second->get_control().get_load_meter());
+  }
+  for (const pb::SlowRequest& request : report.slow_requests)
+    slow_requests_.add_request(request, environment_.get_time());
+  for (const pb::ControlMessage& message : report.manager_messages) send_to_manager(message);
 }
 
 void Node::fill_report(pb::PeerReport& report) {
@@ -297,20 +338,21 @@ void Node::apply_delta(const pb::TopologyDelta& delta) {
   }
   for (const pb::LimitShare& share : delta.limit_shares()) {
     const auto entry = attachments_.find(AttachmentId{share.attachment_id()});
-    if (entry != attachments_.end())
-      entry->second->get_control().get_limits().set_share_count(share.share_count());
+    if (entry != attachments_.end()) entry->second->get_control().set_limit_share_count(share.share_count());
   }
   for (const pb::GroupRecord& group : delta.groups()) groups_.update_group(group);
   for (const pb::Replica& shard : delta.probed_shards()) probes_.request_probe(shard);
 }
 
 void Node::run_tick() {
+  if (shared_node_) shared_node_->last_tick_time = environment_.get_time();
   probes_.run_tick();
   delegated_repairs_.run_tick();
   connections_.run_tick();
-  report_unreachable_targets();
+  for (const pb::ControlMessage& message : target_reporter_.run_tick(environment_.get_time()))
+    send_to_manager(message);
   report_activity();
-  if (++tick_count_ % (kLatencyWindow / PauseClock::kTickInterval) == 0) report_slow_replicas();
+  ++tick_count_;
   if (environment_.get_time() - manager_.get_last_contact_time() < kManagerSilenceLimit) return;
   uint64_t phase = tick_count_;  // Spreads the attachments over the ticks.
   for (const auto& [id, attachment] : attachments_) {
@@ -319,20 +361,8 @@ void Node::run_tick() {
   }
 }
 
-void Node::report_unreachable_targets() {
-  const std::vector<std::string> targets = connections_.list_unreachable_targets();
-  const bool has_new_target = !std::ranges::includes(reported_targets_, targets);
-  reported_targets_ = targets;
-  const TimePoint now = environment_.get_time();
-  if (targets.empty() || (!has_new_target && now < next_report_time_)) return;
-  next_report_time_ = now + kReportInterval;
-  pb::ControlMessage message;
-  message.mutable_node_report()->mutable_unreachable_targets()->Add(targets.begin(), targets.end());
-  connections_.add_link_failures(*message.mutable_peer_report());
-  send_to_manager(message);
-}
-
 void Node::report_observed_commits(const pb::TopologyDelta& delta) {
+  for (const auto& [id, attachment] : attachments_) attachment->get_control().collect_queue_observations();
   pb::ControlMessage message;
   for (pb::ObservedCommit commit : delta.commit_queries()) {
     commit.set_commit_sequence(groups_.get_observed_commit(GroupId{commit.group_id()}, commit.incarnation()));
@@ -354,21 +384,8 @@ void Node::report_activity() {
   if (message.has_activity_report()) send_to_manager(message);
 }
 
-void Node::report_slow_replicas() {
-  pb::ControlMessage message;
-  slow_replicas_.add_slow_replicas(groups_, environment_.get_time(), *message.mutable_node_report());
-  if (message.node_report().slow_replicas_size() > 0) send_to_manager(message);
-}
-
 void Node::handle_pause(Duration gap) {
-  const auto gap_ms = std::chrono::duration_cast<std::chrono::milliseconds>(gap).count();
-  for (const auto& [id, attachment] : attachments_) {
-    if (attachment->get_mode() != pb::ATTACHMENT_MODE_SHARED || attachment->is_fenced()) continue;
-    if (gap < get_fence_timeout(attachment->get_volume_state().volume())) continue;  // F2
-    mark_coverage("client_self_fence");
-    attachment->get_control().fence(fmt::format("fenced itself after a pause of {} ms", gap_ms));
-    start_release(id, attachment->get_control().get_volume_id());
-  }
+  for (const auto& [id, attachment] : attachments_) attachment->get_control().handle_pause(gap);
 }
 
 // Has the targets reject an attachment that fenced itself, and drop its locks.
@@ -404,7 +421,7 @@ void Node::collect_metrics(MetricsSink& sink) const {
   sink.add_gauge("twinblock_client_target_connections", "Target shards in use", labels,
                  static_cast<double>(connections_.get_connection_count()));
   sink.add_gauge("twinblock_client_unreachable_targets", "Targets that leave requests unanswered", labels,
-                 static_cast<double>(reported_targets_.size()));
+                 static_cast<double>(target_reporter_.get_unreachable_count()));
   sink.add_gauge("twinblock_client_manager_connected", "1 while the leading manager is connected", labels,
                  manager_.is_connected() ? 1 : 0);
 }
@@ -413,7 +430,12 @@ void Node::collect_metrics(MetricsSink& sink) const {
 
 std::unique_ptr<ClientNode> create_client_node(Environment& environment, ClusterNetworks networks,
                                                ClientNodeOptions options) {
-  return std::make_unique<Node>(environment, networks, std::move(options));
+  return std::make_unique<Node>(environment, networks, std::move(options), nullptr);
+}
+
+std::unique_ptr<MultiQueueNode> create_multi_queue_node(Environment& environment, ClusterNetworks networks,
+                                                        ClientNodeOptions options, PostFunction post) {
+  return std::make_unique<Node>(environment, networks, std::move(options), std::move(post));
 }
 
 }  // namespace twinblock

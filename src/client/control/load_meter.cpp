@@ -18,6 +18,18 @@ void LoadMeter::run_tick(TimePoint now, bool has_outstanding_io) {
   wait_start_time_ = has_outstanding_io ? std::optional(now) : std::nullopt;
 }
 
+void LoadMeter::move_counts_to(LoadMeter& total) {
+  const auto move_counts = [](auto& counts, auto& totals) {
+    for (size_t index = 0; index < counts.size(); ++index) totals[index] += std::exchange(counts[index], 0);
+  };
+  move_counts(request_counts_, total.request_counts_);
+  move_counts(byte_counts_, total.byte_counts_);
+  move_counts(bucket_counts_, total.bucket_counts_);
+  total.max_latency_ = std::max(total.max_latency_, std::exchange(max_latency_, {}));
+  if (error_count_ > 0) total.last_error_ = last_error_;
+  total.error_count_ += std::exchange(error_count_, 0);
+}
+
 void LoadMeter::add_to_report(AttachmentId attachment_id, VolumeId volume_id, pb::PeerReport& report) {
   if (error_count_ > 0) {
     pb::IoFailure& failure = *report.add_io_failures();

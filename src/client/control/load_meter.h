@@ -29,6 +29,8 @@ class LoadMeter {
     last_error_ = error;
   }
   void run_tick(TimePoint now, bool has_outstanding_io);
+  // For the meter of a queue, which sends no report of its own.
+  void move_counts_to(LoadMeter& total);
   // Starts a new interval.
   void add_to_report(AttachmentId attachment_id, VolumeId volume_id, pb::PeerReport& report);
 

@@ -3,13 +3,14 @@
 #include "client/io/io_metrics.h"
 #include "client/io/slow_request_recorder.h"
 #include "client/mirror/mirror_group.h"
+#include "client/queues/mailbox.h"
 #include "protocol/control.pb.h"
 
 namespace twinblock {
 
 constexpr Duration kMaxManagerCallTimeout = 30s;
 
-// What a ClientNode provides to its attachments.
+// What a ClientNode or a ClientQueue provides to its attachments.
 class NodeServices {
  public:
   virtual ~NodeServices() = default;
@@ -20,6 +21,8 @@ class NodeServices {
   virtual SlowRequestRecorder& get_slow_request_recorder() = 0;
   // See ConnectionPool::get_busy_time().
   virtual const TimePoint& get_busy_time() const = 0;
+  // Empty for a node without queues.
+  virtual const PostFunction& get_post_function() const = 0;
   virtual Task<Result<pb::ControlMessage>> call_manager(pb::ControlMessage request, Duration timeout) = 0;
   // Returns once the fence of F1 is complete.
   virtual Task<Status> detach(AttachmentId attachment_id, VolumeId volume_id, Duration timeout) = 0;

@@ -7,18 +7,26 @@
 
 namespace twinblock {
 
-// The state that the writers of one attachment share.
+class AttachmentLink;
+
+// The state that the writers of one attachment share on one thread.
 struct AttachmentIoState {
-  AttachmentIoState(PauseClock& pause_clock, Duration timeout)
+  // Both pointers are null for a node without queues.
+  AttachmentIoState(PauseClock& pause_clock, Duration timeout, AttachmentLink* attachment_link,
+                    WrittenBlockCache* shared_blocks)
       : clock(pause_clock),
         io_timeout(get_expiry_delay(timeout)),
+        link(attachment_link),
+        written_blocks(shared_blocks != nullptr ? *shared_blocks : own_written_blocks),
         background_tasks(pause_clock.get_environment()) {}
 
   PauseClock& clock;
   Duration io_timeout;
   Requester requester;
   bool is_exclusive = false;
-  WrittenBlockCache written_blocks;
+  AttachmentLink* const link;
+  WrittenBlockCache own_written_blocks;
+  WrittenBlockCache& written_blocks;
   TaskScope background_tasks;  // Token rounds and unlocks, which outlive a cancelled IO.
 };
 

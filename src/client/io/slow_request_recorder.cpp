@@ -37,6 +37,12 @@ void SlowRequestRecorder::record_request(const CompletedRequest& request, TimePo
   }
 }
 
+void SlowRequestRecorder::add_request(const pb::SlowRequest& request, TimePoint now) {
+  for (SlowRequestLog* log : {&recent_, &unreported_}) {
+    if (log->accepts_request(request.latency_us() * 1us, now)) log->add_request(request, now);
+  }
+}
+
 void SlowRequestRecorder::add_to_report(TimePoint now, pb::PeerReport& report) {
   for (pb::SlowRequest& request : unreported_.list_requests(now))
     *report.add_slow_requests() = std::move(request);

@@ -24,6 +24,8 @@ struct CompletedRequest {
 class SlowRequestRecorder {
  public:
   void record_request(const CompletedRequest& request, TimePoint now);
+  // Adds a result of list_requests() from the recorder of a queue.
+  void add_request(const pb::SlowRequest& request, TimePoint now);
   std::vector<pb::SlowRequest> list_requests(TimePoint now) const { return recent_.list_requests(now); }
   void add_to_report(TimePoint now, pb::PeerReport& report);
 

@@ -5,7 +5,7 @@
 
 namespace twinblock {
 
-// The control of an attachment, and the queue of the node's thread.
+// The control of an attachment, and its IO path, on the thread of the node or of one queue.
 class VolumeAttachment final : public Attachment {
  public:
   VolumeAttachment(NodeServices& node, const AttachOptions& options, const pb::AttachReply& reply)
@@ -15,6 +15,10 @@ class VolumeAttachment final : public Attachment {
         io_timeout_(options.io_timeout) {
     control_.set_initial_state(reply.volume());
   }
+  VolumeAttachment(NodeServices& queue, const std::shared_ptr<SharedAttachment>& shared)
+      : control_(queue, shared, [this] { queue_.admit_waiting_requests(); }),
+        queue_(queue, control_, shared->options.io_timeout),
+        io_timeout_(shared->options.io_timeout) {}
 
   AttachmentControl& get_control() { return control_; }
   void run_tick(TimePoint now) {

@@ -74,7 +74,8 @@ Task<Status> complete_write(const EpochContext& context, const ReplicaFanOut& fa
     // The write itself is durable or superseded everywhere, also if the newer block is damaged.
     if (status.get_code() != ErrorCode::kDataLoss) TWINBLOCK_CO_RETURN_IF_ERROR(status);
   }
-  rollback_guard.record_acknowledged_write(write.range.segment, write.runs.back());
+  TWINBLOCK_CO_RETURN_IF_ERROR(
+      rollback_guard.record_acknowledged_write(context, write.range.segment, write.runs.back()));
   settle_runs(context, write.range, to_span(write.runs));
   co_return Status();
 }

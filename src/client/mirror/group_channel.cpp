@@ -1,6 +1,7 @@
 #include "client/mirror/group_channel.h"
 
 #include "base/simulation_hooks.h"
+#include "client/queues/shared_attachment.h"
 
 namespace twinblock {
 namespace {
@@ -10,6 +11,16 @@ constexpr uint64_t kMaxSequence = kRangeLockMinorBit - 1;
 
 }  // namespace
 
+GroupChannel::GroupChannel(AttachmentIoState& io_state, std::shared_ptr<MirrorGroup> group,
+                           VolumeId volume_id)
+    : io_state_(io_state),
+      group_(std::move(group)),
+      writes_(io_state.link != nullptr ? io_state.link->get_channel(group_->get_id()).writes : own_writes_),
+      rollback_guard_(io_state, *group_, volume_id),
+      tokens_(io_state, *group_, nullptr),
+      shared_writer_(io_state, *group_, rollback_guard_, writes_),
+      locked_writer_(io_state, *group_, rollback_guard_, writes_) {}
+
 Task<Status> GroupChannel::read_in_any_epoch(const IoContext& io, BlockRange range, ReadKind kind,
                                              RunBuffer& result) {
   for (;;) {
@@ -17,7 +28,7 @@ Task<Status> GroupChannel::read_in_any_epoch(const IoContext& io, BlockRange ran
       TWINBLOCK_CO_RETURN_IF_ERROR(co_await rollback_guard_.verify_replicas(io));
     const EpochContext context(io, *group_);
     Status status = co_await read_blocks(context, range, kind, result);
-    if (status.is_ok()) rollback_guard_.record_read(range.segment, to_span(result.runs));
+    if (status.is_ok()) status = rollback_guard_.record_read(context, range.segment, to_span(result.runs));
     if (status.get_code() != ErrorCode::kStaleEpoch) co_return status;
   }
 }
@@ -41,7 +52,8 @@ Task<Status> GroupChannel::read_nonzero_runs(const IoContext& io, BlockRange ran
     } else {
       fan_out.wait_for_next_epoch();
     }
-    const Status status = co_await fan_out;
+    Status status = co_await fan_out;
+    if (status.is_ok()) status = rollback_guard_.record_read(context, range.segment, {});
     if (status.get_code() == ErrorCode::kStaleEpoch) continue;
     TWINBLOCK_CO_RETURN_IF_ERROR(status);
     result.covered_block_count = clip_to_coverage(range, views, context.members).block_count;
@@ -57,27 +69,43 @@ Task<Status> GroupChannel::read_nonzero_runs(const IoContext& io, BlockRange ran
 bool GroupChannel::has_exclusive_token() const {
   // R5: only a token of its own time lets a syncing replica prove that a write is current. A salvage, a map
   // repair and a merge mark blocks as lost above all earlier tokens.
-  if (get_token_epoch(last_exclusive_version_.get_token()) < group_->get_membership().epoch) return false;
-  return last_exclusive_version_.major != 0 && last_exclusive_version_.minor < kMaxSequence;
+  // Q1: another queue may already have the token of an epoch that this one does not know.
+  const Version& last_version = writes_.last_exclusive_version;
+  if (get_token_epoch(last_version.get_token()) != group_->get_membership().epoch) return false;
+  return last_version.major != 0 && last_version.minor < kMaxSequence;
 }
 
+// Another queue may use up or replace the token before the caller takes a version.
 Task<Status> GroupChannel::acquire_exclusive_token(const IoContext& io, SegmentId segment) {
-  while (!has_exclusive_token()) {
+  for (;;) {
     const Result<TokenGrant> grant = co_await tokens_.acquire_token(io, {.segment = segment});
     if (!grant.is_ok()) co_return grant.get_status();
-    if (has_exclusive_token() || grant->token <= last_exclusive_version_.get_token()) continue;
-    last_exclusive_version_ =
-        make_version(grant->token, should_inject_fault("client_sequence_exhaustion") ? kMaxSequence - 3 : 0);
+    const std::lock_guard lock(writes_.mutex);
+    if (!has_exclusive_token() && grant->token > writes_.last_exclusive_version.get_token()) {
+      writes_.last_exclusive_version = make_version(
+          grant->token, should_inject_fault("client_sequence_exhaustion") ? kMaxSequence - 3 : 0);
+    }
+    if (has_exclusive_token()) co_return Status();
   }
-  co_return Status();
 }
 
 // Consecutive updates of zeros with zeros get the same version, so that adjacent blocks share a map entry.
 Version GroupChannel::take_exclusive_version(bool is_zero_update) {
-  if (!is_zero_update || last_exclusive_version_ != last_zero_update_version_)
-    ++last_exclusive_version_.minor;
-  if (is_zero_update) last_zero_update_version_ = last_exclusive_version_;
-  return last_exclusive_version_;
+  Version& last_version = writes_.last_exclusive_version;
+  if (!is_zero_update || last_version != writes_.last_zero_update_version) ++last_version.minor;
+  if (is_zero_update) writes_.last_zero_update_version = last_version;
+  return last_version;
+}
+
+Status GroupChannel::assign_version(VersionedWrite& write, bool is_zero_update,
+                                    std::optional<WriteOrder::Entry>& order_entry) {
+  const std::lock_guard lock(writes_.mutex);
+  if (!has_exclusive_token()) return ErrorCode::kRetry;
+  if (order_entry && order_entry->may_be_overwritten())
+    return {ErrorCode::kDataLoss, "a block was lost during overlapping writes; repeat the write"};
+  order_entry.emplace(writes_.write_order, write.range);
+  write.set_version(take_exclusive_version(is_zero_update));
+  return {};
 }
 
 Task<Status> GroupChannel::write_blocks(const IoContext& io, BlockRange range, ByteSpan data) {
@@ -111,28 +139,23 @@ Task<Status> GroupChannel::verify_base(const IoContext& io, UpdateBase& base, By
 Task<Status> GroupChannel::write_exclusively(const IoContext& io, BlockRange range, ByteSpan data,
                                              bool needs_local_lock, UpdateBase* base) {
   std::optional<LocalBlockLocks::Lock> local_lock;
-  if (needs_local_lock && !local_lock.emplace(local_locks_, io, range, false).is_granted()) {
+  if (needs_local_lock && !local_lock.emplace(writes_.local_locks, io, range, false).is_granted()) {
     TWINBLOCK_CO_RETURN_IF_ERROR(co_await local_lock->wait_for_grant());
   }
   io_state_.written_blocks.invalidate_range(range);
   VersionedWrite write(range, data);
-  std::optional<WriteOrder::Entry> order_entry;
+  GuardedOptional<WriteOrder::Entry> order_entry(writes_.mutex);
   for (bool needs_version = true;;) {
-    if (needs_version) {
-      if (!has_exclusive_token())
-        TWINBLOCK_CO_RETURN_IF_ERROR(co_await acquire_exclusive_token(io, range.segment));
-      if (order_entry && order_entry->may_be_overwritten())
-        co_return Status(ErrorCode::kDataLoss,
-                         "a block was lost during overlapping writes; repeat the write");
-      order_entry.emplace(write_order_, range);
-      write.set_version(take_exclusive_version(base != nullptr && data.empty()));
+    while (needs_version) {
+      Status status = assign_version(write, base != nullptr && data.empty(), order_entry);
+      needs_version = status.get_code() == ErrorCode::kRetry;
+      if (needs_version) status = co_await acquire_exclusive_token(io, range.segment);
+      TWINBLOCK_CO_RETURN_IF_ERROR(status);
     }
     if (!rollback_guard_.admits_io())
       TWINBLOCK_CO_RETURN_IF_ERROR(co_await rollback_guard_.verify_replicas(io));
-    needs_version = false;
-    if (base != nullptr &&
-        (base->salvage_epoch != group_->get_last_salvage_epoch() ||
-         (write_order_.has_failed_write() && base->epoch != group_->get_membership().epoch))) {
+    if (base != nullptr && (base->salvage_epoch != group_->get_last_salvage_epoch() ||
+                            (writes_.has_failed_write() && base->epoch != group_->get_membership().epoch))) {
       TWINBLOCK_CO_RETURN_IF_ERROR(co_await verify_base(io, *base, data));
       continue;
     }
@@ -147,8 +170,11 @@ Task<Status> GroupChannel::write_exclusively(const IoContext& io, BlockRange ran
     const Token token = write.runs.front().version.get_token();
     const bool is_token_refused =
         status.get_code() == ErrorCode::kDataLoss && get_token_epoch(token) < context.members.epoch;
-    if (is_token_refused && token == last_exclusive_version_.get_token())
-      last_exclusive_version_.minor = kMaxSequence;
+    if (is_token_refused) {
+      const std::lock_guard lock(writes_.mutex);
+      if (token == writes_.last_exclusive_version.get_token())
+        writes_.last_exclusive_version.minor = kMaxSequence;
+    }
     // C2: two versions of a write with none between them take effect as one. A partial write has lost its
     // base.
     needs_version = is_token_refused && needs_local_lock;
@@ -162,7 +188,7 @@ Task<Status> GroupChannel::update_block(const IoContext& io, BlockUpdate update)
   if (update.allows_gaps() && !io_state_.is_exclusive)
     co_return co_await locked_writer_.update_block(io, update);
   // On a shared attachment, this only keeps its own updates from competing for the lock on the targets.
-  LocalBlockLocks::Lock local_lock(local_locks_, io, update.range, true, &update);
+  LocalBlockLocks::Lock local_lock(writes_.local_locks, io, update.range, true, &update);
   TWINBLOCK_CO_RETURN_IF_ERROR(co_await local_lock.wait_for_grant());
   if (!io_state_.is_exclusive) co_return co_await locked_writer_.update_block(io, update);
   if (local_lock.is_update_complete()) co_return Status();
@@ -178,8 +204,7 @@ Task<Status> GroupChannel::update_block(const IoContext& io, BlockUpdate update)
     TWINBLOCK_CO_RETURN_IF_ERROR(co_await read_in_any_epoch(io, update.range, kind, base));
     TWINBLOCK_CO_RETURN_IF_ERROR(merge_update(update, base, block));
     if (is_redundant_zero_update(update, base)) {
-      if (!write_order_.has_failed_write() ||
-          !may_be_replaced_by_recovery(base, group_->get_membership().epoch))
+      if (!writes_.has_failed_write() || !may_be_replaced_by_recovery(base, group_->get_membership().epoch))
         co_return Status();
       UpdateBase zeros{update, std::move(block), salvage_epoch, epoch};
       co_return co_await write_exclusively(io, update.range, {}, false, &zeros);
@@ -211,6 +236,7 @@ Task<Status> GroupChannel::probe_replicas(const IoContext& io, VolumeId volume_i
 }
 
 Task<Status> GroupChannel::contact_replicas(const IoContext& io, VolumeId volume_id) {
+  const std::lock_guard lock(writes_.mutex);
   if (!io_state_.is_exclusive || has_exclusive_token()) return probe_replicas(io, volume_id);
   return acquire_exclusive_token(io,
                                  {.group_id = group_->get_id(), .layer_id = get_first_layer_id(volume_id)});

@@ -2,11 +2,10 @@
 
 #include <memory>
 
-#include "client/mirror/local_block_locks.h"
 #include "client/mirror/locked_writer.h"
 #include "client/mirror/read_repair.h"
 #include "client/mirror/shared_writer.h"
-#include "client/mirror/write_order.h"
+#include "client/mirror/write_state.h"
 
 namespace twinblock {
 
@@ -14,15 +13,15 @@ namespace twinblock {
 // unchanged until the operation ends.
 class GroupChannel {
  public:
-  GroupChannel(AttachmentIoState& io_state, std::shared_ptr<MirrorGroup> group, VolumeId volume_id)
-      : io_state_(io_state),
-        group_(std::move(group)),
-        rollback_guard_(io_state, *group_, volume_id),
-        tokens_(io_state, *group_, nullptr),
-        shared_writer_(io_state, *group_, rollback_guard_),
-        locked_writer_(io_state, *group_, rollback_guard_) {}
+  GroupChannel(AttachmentIoState& io_state, std::shared_ptr<MirrorGroup> group, VolumeId volume_id);
 
   MirrorGroup& get_group() const { return *group_; }
+  RollbackGuard& get_rollback_guard() { return rollback_guard_; }
+  // Call on each tick of a node with queues. Completes the background work for which they depend on it.
+  void assist_queues() {
+    rollback_guard_.restart_check();
+    locked_writer_.resend_old_unlocks();
+  }
 
   // For a prefix of `range`, returns the runs of every replica that are not settled zeros. They may overlap.
   Task<Status> read_nonzero_runs(const IoContext& io, BlockRange range, RunBuffer& result);
@@ -38,9 +37,13 @@ class GroupChannel {
 
  private:
   Task<Status> read_in_any_epoch(const IoContext& io, BlockRange range, ReadKind kind, RunBuffer& result);
-  bool has_exclusive_token() const;
   Task<Status> acquire_exclusive_token(const IoContext& io, SegmentId segment);
+  // Precondition of these two: writes_.mutex is held.
+  bool has_exclusive_token() const;
   Version take_exclusive_version(bool is_zero_update);
+  // Fails with kRetry without an exclusive token. `order_entry` is that of the previous version, if any.
+  Status assign_version(VersionedWrite& write, bool is_zero_update,
+                        std::optional<WriteOrder::Entry>& order_entry);
   // What a partial write has assumed about its block.
   struct UpdateBase {
     const BlockUpdate& update;
@@ -54,10 +57,8 @@ class GroupChannel {
 
   AttachmentIoState& io_state_;
   std::shared_ptr<MirrorGroup> group_;
-  Version last_exclusive_version_;
-  Version last_zero_update_version_;
-  WriteOrder write_order_;
-  LocalBlockLocks local_locks_;
+  WriteState own_writes_;
+  WriteState& writes_;  // own_writes_, or that of all queues.
   RollbackGuard rollback_guard_;
   TokenSource tokens_;
   SharedWriter shared_writer_;

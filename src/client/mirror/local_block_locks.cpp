@@ -19,20 +19,31 @@ LocalBlockLocks::Lock::Lock(LocalBlockLocks& table, const IoContext& io, const B
       is_exclusive_(is_exclusive),
       update_(update),
       grant_(io.get_environment()) {
+  const std::lock_guard guard(table.mutex_);
   table.locks_.push_back(*this);
   table.exclusive_count_ += is_exclusive ? 1 : 0;
   if (table.exclusive_count_ > 0) blocker_ = find_blocker_before(*this);
 }
 
 LocalBlockLocks::Lock::~Lock() {
-  if (table_.exclusive_count_ == 0) return;
+  const std::lock_guard guard(table_.mutex_);
+  if (table_.exclusive_count_ > 0) grant_later_locks();
+  unlink();
+}
+
+void LocalBlockLocks::Lock::grant_later_locks() {
   table_.exclusive_count_ -= is_exclusive_ ? 1 : 0;
   // Each search continues where the last one ended, so a waiting lock visits every earlier one only once.
   for (auto later = std::next(table_.locks_.iterator_to(*this)); later != table_.locks_.end(); ++later) {
     if (later->blocker_ != this) continue;
     later->blocker_ = later->find_blocker_before(*this);
-    if (later->is_granted()) later->grant_.notify_one();
+    if (later->is_granted()) notify_waiter(*later);
   }
+}
+
+void LocalBlockLocks::Lock::notify_waiter(Lock& waiter) const {
+  if (is_on_same_thread(waiter)) return waiter.grant_.notify_one();
+  if (waiter.mailbox_) waiter.mailbox_->get_sender().send([&waiter] { waiter.grant_.notify_one(); });
 }
 
 bool LocalBlockLocks::Lock::has_conflict(const Lock& other) const {
@@ -47,10 +58,12 @@ const LocalBlockLocks::Lock* LocalBlockLocks::Lock::find_blocker_before(const Lo
 }
 
 void LocalBlockLocks::Lock::merge_waiting_updates(MutableByteSpan block) {
+  const std::lock_guard guard(table_.mutex_);
   merge_id_ = ++table_.last_merge_id_;
   uint32_t sector_mask = get_sector_mask(*update_);
   for (auto later = std::next(table_.locks_.iterator_to(*this)); later != table_.locks_.end(); ++later) {
     if (!has_conflict(*later)) continue;
+    if (!is_on_same_thread(*later)) return;
     const BlockUpdate* const update = later->update_;
     // A merged update runs again after a failure, which would repeat an addition.
     if (update == nullptr || update->addition != nullptr || update_->addition != nullptr ||
@@ -68,10 +81,17 @@ void LocalBlockLocks::Lock::merge_waiting_updates(MutableByteSpan block) {
 }
 
 void LocalBlockLocks::Lock::complete_merged_updates() {
-  for (Lock& other : table_.locks_) other.is_update_complete_ |= other.merge_id_ == merge_id_;
+  const std::lock_guard guard(table_.mutex_);
+  for (Lock& other : table_.locks_) {
+    if (other.merge_id_ == merge_id_) other.is_update_complete_ = true;
+  }
 }
 
 Task<Status> LocalBlockLocks::Lock::wait_for_grant() {
+  if (const PostFunction& post = io_.get_requester().post; post && !is_granted()) {
+    const std::lock_guard guard(table_.mutex_);
+    mailbox_.emplace(post);
+  }
   while (!is_granted()) {
     if (io_.has_expired())
       co_return Status(ErrorCode::kTimeout, "IO timed out behind a write to the same block");

@@ -8,6 +8,7 @@
 
 #include "base/simulation_hooks.h"
 #include "client/mirror/read_repair.h"
+#include "client/queues/shared_attachment.h"
 
 namespace twinblock {
 namespace {
@@ -29,11 +30,11 @@ constexpr size_t kMaxPendingUnlockCount = 256;
 class LockedWriter::BlockLock {
  public:
   BlockLock(LockedWriter& writer, const BlockRange& blocks, ReplicaMask replicas)
-      : range(blocks), id(LockId{++writer.last_lock_id_}), replica_mask(replicas), writer_(writer) {}
+      : range(blocks), id(writer.writes_.take_lock_id()), replica_mask(replicas), writer_(writer) {}
   BlockLock(const BlockLock&) = delete;
   BlockLock& operator=(const BlockLock&) = delete;
   ~BlockLock() {
-    writer_.io_state_.background_tasks.spawn(writer_.unlock_block(range, id, first_batch_value));
+    writer_.io_state_.background_tasks.spawn(writer_.unlock_block({range, id, first_batch_value}));
   }
 
   const BlockRange range;
@@ -56,17 +57,32 @@ struct LockedWriter::LockedRead {
   Version get_version() const { return content.runs.empty() ? Version{} : content.runs.front().version; }
 };
 
-Task<> LockedWriter::unlock_block(BlockRange range, LockId lock_id,
-                                  std::optional<uint64_t> first_batch_value) {
+LockedWriter::LockedWriter(AttachmentIoState& io_state, MirrorGroup& group, RollbackGuard& rollback_guard,
+                           WriteState& writes)
+    : io_state_(io_state),
+      group_(group),
+      rollback_guard_(rollback_guard),
+      writes_(writes),
+      queue_unlocks_(io_state.link != nullptr ? &io_state.link->get_channel(group.get_id()).unlocks
+                                              : nullptr) {}
+
+void LockedWriter::resend_old_unlocks() {
+  for (const auto& [lock_id, unlock] : queue_unlocks_->take_old_unlocks())
+    io_state_.background_tasks.spawn(unlock_block(unlock));
+}
+
+Task<> LockedWriter::unlock_block(BlockUnlock unlock) {
+  const bool is_queue = io_state_.link != nullptr && io_state_.link->is_queue();
+  if (is_queue) queue_unlocks_->add_unlock(unlock);
   ++pending_unlock_count_;
   for (Status status = ErrorCode::kStaleEpoch; status.get_code() == ErrorCode::kStaleEpoch;) {
     const IoContext io(io_state_.requester, io_state_.clock, kNoDeadline);
     const EpochContext context(io, group_);
-    ReplicaFanOut fan_out(context, range);
-    fan_out.get_header().lock_id = lock_id;
-    if (first_batch_value) {
+    ReplicaFanOut fan_out(context, unlock.range);
+    fan_out.get_header().lock_id = unlock.lock_id;
+    if (unlock.first_batch_value) {
       fan_out.get_header().flags |= kUnlockCompletesBatch.mask;
-      fan_out.get_header().grant_count = *first_batch_value;
+      fan_out.get_header().grant_count = *unlock.first_batch_value;
     }
     if (context.members.is_serving) {
       fan_out.send(context.members.all, Opcode::kUnlock);
@@ -75,6 +91,7 @@ Task<> LockedWriter::unlock_block(BlockRange range, LockId lock_id,
     }
     status = co_await fan_out;
   }
+  if (is_queue) queue_unlocks_->remove_unlock(unlock.lock_id);
   if (--pending_unlock_count_ < kMaxPendingUnlockCount) unlock_completions_.notify_all();
 }
 
@@ -104,7 +121,8 @@ Task<Status> LockedWriter::lock_and_read(const EpochContext& context, const Bloc
     if (const ReplyHeader& reply = fan_out.get_reply(owner);
         update.allows_gaps() && (reply.flags & kReplyAdditionCombined) != 0) {
       contended_until_ = environment.get_time() + kContentionWindow;
-      rollback_guard_.record_read(lock.range.segment, to_span(views[owner].content.runs));  // C5
+      TWINBLOCK_CO_RETURN_IF_ERROR(rollback_guard_.record_read(context, lock.range.segment,
+                                                               to_span(views[owner].content.runs)));  // C5
       read.combined_value = to_integer(reply.range_lock_token);
       co_return Status();
     }
@@ -213,6 +231,7 @@ Task<Status> LockedWriter::run_update(const IoContext& io, const BlockUpdate& up
       backoff = std::clamp(2 * backoff, kMinimumBackoff, kMaximumBackoff);
       continue;
     }
+    if (status.is_ok()) status = rollback_guard_.record_read(context, update.range.segment, {});
     if (status.get_code() == ErrorCode::kStaleEpoch || (status.is_ok() && !context.is_current())) continue;
     TWINBLOCK_CO_RETURN_IF_ERROR(status);
 

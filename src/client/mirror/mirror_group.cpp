@@ -18,6 +18,7 @@ void MirrorGroup::update(const pb::GroupRecord& record) {
 
   const auto previous_replicas = std::exchange(replicas_, {});
   membership_ = {.epoch = epoch};
+  serialized_record_ = record.SerializeAsString();
   next_poll_time_ = {};
   drive_uuids_.clear();
   for (int index = 0; index < record.replicas_size(); ++index) {

@@ -90,6 +90,8 @@ class MirrorGroup {
   const Membership& get_membership() const { return membership_; }
   Replica& get_replica(int index) { return replicas_[index]; }
   const std::string& get_drive_uuid(int index) const { return drive_uuids_[index]; }
+  // Of the current epoch, for the MirrorGroup of another thread.
+  const std::string& get_serialized_record() const { return serialized_record_; }
   Epoch get_last_salvage_epoch() const { return last_salvage_epoch_; }
   const std::vector<pb::MergeSource>& get_recent_merge_sources() const { return recent_merge_sources_; }
   const std::vector<pb::MergeSource>& get_retained_merge_sources() const { return retained_merge_sources_; }
@@ -132,6 +134,7 @@ class MirrorGroup {
   std::vector<pb::MergeSource> retained_merge_sources_;
   std::vector<uint64_t> unrepaired_volume_ids_;
   std::vector<std::string> drive_uuids_;  // Not in Replica, which each request reads.
+  std::string serialized_record_;
 };
 
 // The groups in use by one node. A group exists for as long as a reference to it does.

@@ -13,16 +13,110 @@
 
 #include "base/simulation_hooks.h"
 #include "client/mirror/replica_fan_out.h"
+#include "client/queues/shared_attachment.h"
 
 namespace twinblock {
 
 RollbackGuard::RollbackGuard(AttachmentIoState& io_state, MirrorGroup& group, VolumeId volume_id)
-    : io_state_(io_state),
+    : is_queue_(io_state.link != nullptr && io_state.link->is_queue()),
+      exchange_(io_state.link != nullptr ? &io_state.link->get_channel(group.get_id()).epochs : nullptr),
+      io_state_(io_state),
       group_(group),
       volume_id_(volume_id),
       verification_lock_(io_state.clock.get_environment(), 1) {
   group.add_epoch_listener(*this);
+  if (exchange_ != nullptr && exchange_->publish_record(group)) io_state.link->notify_other_threads();
+  if (is_queue_) {
+    admits_io_ = false;
+    return;
+  }
   if (group.get_membership().is_serving) accept_epoch();
+  publish_verdict();
+}
+
+RollbackGuard::~RollbackGuard() { end_queue_admission(); }
+
+Status RollbackGuard::record_acknowledged_write(const EpochContext& context, const SegmentId& segment,
+                                                const BlockRun& run) {
+  const ObservedBlock block{{segment, run.first_block, 1}, run.version};
+  if (is_queue_) return add_queue_observations(context, segment.get_volume_id(), {.newest_write = block});
+  newest_write_ = {block};
+  if (exchange_ != nullptr) exchange_->drop_newest_write();
+  return {};
+}
+
+Status RollbackGuard::record_read(const EpochContext& context, const SegmentId& segment, RunSpan runs) {
+  ObservedBlock block;
+  for (const BlockRun& run : runs) {
+    if (run.version > block.version && (run.has_data() || run.has_flag(kRunZero)))
+      block = {{segment, run.first_block, 1}, run.version};
+  }
+  if (is_queue_) return add_queue_observations(context, segment.get_volume_id(), {.newest_read = block});
+  if (block.version > newest_read_.version) newest_read_ = {block};
+  return {};
+}
+
+Status RollbackGuard::add_queue_observations(const EpochContext& context, VolumeId volume_id,
+                                             const ObservedBlocks& blocks) {
+  if (context.is_current() && exchange_->add_observations(group_, volume_id, blocks)) return {};
+  admits_io_ = false;
+  return ErrorCode::kStaleEpoch;
+}
+
+void RollbackGuard::collect_observations() {
+  const ObservedBlocks blocks = exchange_->take_observations(group_);
+  if (blocks.newest_write.version != Version{}) newest_write_ = {blocks.newest_write};
+  if (blocks.newest_read.version > newest_read_.version) newest_read_ = {blocks.newest_read};
+}
+
+void RollbackGuard::end_queue_admission() {
+  if (exchange_ == nullptr || is_queue_) return;
+  exchange_->set_verdict({});
+  collect_observations();
+}
+
+void RollbackGuard::publish_verdict() {
+  if (exchange_ == nullptr) return;
+  const auto admitted_epoch = admits_io_ ? std::optional(group_.get_membership().epoch) : std::nullopt;
+  if (exchange_->set_verdict({admitted_epoch, refused_epoch_})) io_state_.link->notify_other_threads();
+}
+
+void RollbackGuard::apply_shared_changes() {
+  exchange_->adopt_newest_record(group_);
+  if (!is_queue_) return;
+  const EpochExchange::Verdict verdict = exchange_->get_verdict();
+  admits_io_ = verdict.admitted_epoch == group_.get_membership().epoch;
+  refused_epoch_ = verdict.refused_epoch;
+  if (admits_io_ || refused_epoch_ == group_.get_membership().epoch) verdict_changes_.notify_all();
+}
+
+void RollbackGuard::restart_check() {
+  if (!admits_io_ && refused_epoch_ != group_.get_membership().epoch && background_check_count_ == 0)
+    io_state_.background_tasks.spawn(verify_in_background());
+}
+
+Task<Status> RollbackGuard::wait_for_verdict(const IoContext& io) {
+  for (apply_shared_changes(); !admits_io_;) {
+    TWINBLOCK_CO_RETURN_IF_ERROR(io_state_.requester.fence_status);
+    if (refused_epoch_ != Epoch{} && refused_epoch_ == group_.get_membership().epoch)
+      co_return make_refusal_error();
+    if (io.has_expired()) co_return make_timeout_error();
+    co_await verdict_changes_.wait(io.get_deadline());
+  }
+  co_return Status();
+}
+
+Status RollbackGuard::make_refusal_error() const {
+  return make_error(
+      ErrorCode::kDataLoss,
+      "the replicas of group {} cannot show the commits that this node has seen there: their drives were "
+      "restored or have lost writes, or they restarted too often while it was out of contact; to accept "
+      "their content, detach the volume and attach it again",
+      to_integer(group_.get_id()));
+}
+
+Status RollbackGuard::make_timeout_error() const {
+  return group_.make_timeout_error("its restarted replicas are not yet checked");
 }
 
 std::optional<int> RollbackGuard::find_member(const KnownReplica& known) const {
@@ -64,9 +158,11 @@ void RollbackGuard::accept_epoch() {
   last_salvage_epoch_ = group_.get_last_salvage_epoch();
   has_served_after_rollback_ = false;
   admits_io_ = true;
+  publish_verdict();
 }
 
 void RollbackGuard::on_epoch_end() {
+  end_queue_admission();
   // Without writes, all that the epoch has returned precedes its install record, which the manager checks.
   if (!group_.get_membership().is_writable) return;
   for (KnownReplica& known : known_replicas_) {
@@ -79,9 +175,14 @@ void RollbackGuard::on_epoch_end() {
 }
 
 void RollbackGuard::on_epoch_start() {
+  if (exchange_ != nullptr && exchange_->publish_record(group_)) io_state_.link->notify_other_threads();
+  if (is_queue_) {
+    admits_io_ = exchange_->get_verdict().admitted_epoch == group_.get_membership().epoch;
+    return verdict_changes_.notify_all();
+  }
   // Targets refuse attachments in the other phases, so IO only waits there for the next epoch.
   admits_io_ = !group_.get_membership().is_serving;
-  if (admits_io_) return;
+  if (admits_io_) return publish_verdict();
   if (!has_observations() || has_running_replica() || !is_rule_enabled(ProtocolRule::kC5))
     return accept_epoch();
   // Without waiting for IO: later restarts, moves and writes can hide a rollback.
@@ -89,24 +190,20 @@ void RollbackGuard::on_epoch_start() {
 }
 
 Task<> RollbackGuard::verify_in_background() {
+  ++background_check_count_;
   co_await sleep_for(io_state_.clock.get_environment(), 0s);  // The group is in the middle of an update.
   const IoContext io(io_state_.requester, io_state_.clock,
                      io_state_.clock.observe_time() + io_state_.io_timeout);
   // The next IO repeats a check that has not completed, and reports a refusal.
   static_cast<void>(co_await verify_replicas(io));
+  --background_check_count_;
 }
 
 Task<Status> RollbackGuard::verify_replicas(const IoContext& io) {
+  if (is_queue_) co_return co_await wait_for_verdict(io);
   while (!admits_io_) {
-    if (refused_epoch_ == group_.get_membership().epoch) {
-      co_return make_error(
-          ErrorCode::kDataLoss,
-          "the replicas of group {} cannot show the commits that this node has seen there: their drives were "
-          "restored or have lost writes, or they restarted too often while it was out of contact; to accept "
-          "their content, detach the volume and attach it again",
-          to_integer(group_.get_id()));
-    }
-    if (io.has_expired()) co_return group_.make_timeout_error("its restarted replicas are not yet checked");
+    if (refused_epoch_ == group_.get_membership().epoch) co_return make_refusal_error();
+    if (io.has_expired()) co_return make_timeout_error();
     const Semaphore::Permit permit = co_await verification_lock_.acquire(1, io.get_deadline());
     const EpochContext context(io, group_);
     if (!permit || admits_io_ || refused_epoch_ == context.members.epoch) continue;
@@ -141,6 +238,7 @@ Task<Status> RollbackGuard::check_epoch(const EpochContext& context) {
                   to_integer(io_state_.requester.attachment_id), to_integer(context.members.epoch),
                   to_integer(group_.get_id()));
     refused_epoch_ = context.members.epoch;
+    publish_verdict();
   } else {
     mark_coverage("c5_accepted");
     accept_epoch();

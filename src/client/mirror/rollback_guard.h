@@ -4,34 +4,39 @@
 
 #include "client/io/attachment_io_state.h"
 #include "client/mirror/mirror_group.h"
+#include "client/queues/epoch_exchange.h"
 
 namespace twinblock {
 
 // C5: keeps one attachment from using replicas of one group that have lost what it has written or read.
+// The guard of a queue checks nothing itself, and follows that of the node (see EpochExchange).
 class RollbackGuard final : private MirrorGroup::EpochListener {
  public:
   RollbackGuard(AttachmentIoState& io_state, MirrorGroup& group, VolumeId volume_id);
+  ~RollbackGuard() override;
 
   // A read, write or lock may be sent in the current epoch only if this is true.
   bool admits_io() const { return admits_io_; }
   // Succeeds once admits_io() is true. Fails with kDataLoss if the replicas have gone backwards.
   Task<Status> verify_replicas(const IoContext& io);
 
-  void record_acknowledged_write(const SegmentId& segment, const BlockRun& run) {
-    newest_write_ = {{segment, run.first_block, 1}, run.version};
-  }
-  void record_read(const SegmentId& segment, RunSpan runs) {
-    for (const BlockRun& run : runs) {
-      if (run.version > newest_read_.version && (run.has_data() || run.has_flag(kRunZero)))
-        newest_read_ = {{segment, run.first_block, 1}, run.version};
-    }
-  }
+  // Call one of these two before the result of a step is used. On a queue they can fail with kStaleEpoch.
+  Status record_acknowledged_write(const EpochContext& context, const SegmentId& segment,
+                                   const BlockRun& run);
+  Status record_read(const EpochContext& context, const SegmentId& segment, RunSpan runs);
+
+  // Call at the fence.
+  void end_waits() { verdict_changes_.notify_all(); }
+
+  // The rest is for a node with queues. Call this after another thread has published a change.
+  void apply_shared_changes();
+  // On the node's thread: adds what the queues have seen to this guard and its group.
+  void collect_observations();
+  // On the node's thread: repeats a check that has not completed, for which a queue may be waiting.
+  void restart_check();
 
  private:
-  // A block that had this version, or a higher one, on every replica.
-  struct KnownBlock {
-    BlockRange range;
-    Version version;          // Zero if there is no such block.
+  struct KnownBlock : ObservedBlock {
     bool is_missing = false;  // A later write of another node does not clear this.
   };
   // A member of the last epoch that was accepted.
@@ -45,6 +50,14 @@ class RollbackGuard final : private MirrorGroup::EpochListener {
 
   void on_epoch_end() override;
   void on_epoch_start() override;
+
+  Status add_queue_observations(const EpochContext& context, VolumeId volume_id,
+                                const ObservedBlocks& blocks);
+  Task<Status> wait_for_verdict(const IoContext& io);
+  void publish_verdict();
+  void end_queue_admission();
+  Status make_refusal_error() const;
+  Status make_timeout_error() const;
 
   std::optional<int> find_member(const KnownReplica& known) const;
   bool has_stayed_in_sync(const KnownReplica& known) const;
@@ -61,6 +74,8 @@ class RollbackGuard final : private MirrorGroup::EpochListener {
   bool is_resynchronized(bool are_known_blocks_unchanged) const;
 
   bool admits_io_ = true;
+  bool is_queue_;
+  EpochExchange* exchange_;  // Null for a node without queues.
   KnownBlock newest_write_;
   KnownBlock newest_read_;
   AttachmentIoState& io_state_;
@@ -72,6 +87,8 @@ class RollbackGuard final : private MirrorGroup::EpochListener {
   Epoch refused_epoch_{};
   bool has_served_after_rollback_ = false;  // A replica that has gone back was found in_sync.
   Semaphore verification_lock_;
+  size_t background_check_count_ = 0;
+  WaitQueue verdict_changes_{io_state_.clock.get_environment()};
 };
 
 }  // namespace twinblock

@@ -54,14 +54,18 @@ Task<Status> SharedWriter::send_write(const IoContext& io, const VersionedWrite&
     Status status = co_await fan_out;
     if (status.is_ok() && fan_out.get_refused_mask() != 0) {
       mark_coverage("range_lock_revoked");
-      range_locks_.remove_locks(write.range);
+      writes_.remove_range_locks(write.range);
       if (fan_out.get_refused_mask() == all)
         TWINBLOCK_CO_RETURN_IF_ERROR(resolve_refused_write(fan_out, context.members));
       flags = 0;  // The token is as good as one from a round.
       continue;
     }
-    if (status.is_ok() && flags == kRequestRangeLock && select_replies(fan_out, all, kReplyRangeLock) == all)
-      range_locks_.add_lock(write.range, write.runs.front().version.get_token(), io.get_access_generation());
+    if (status.is_ok() && flags == kRequestRangeLock &&
+        select_replies(fan_out, all, kReplyRangeLock) == all) {
+      const std::lock_guard lock(writes_.mutex);
+      writes_.range_locks.add_lock(write.range, write.runs.front().version.get_token(),
+                                   io.get_access_generation());
+    }
     if (status.is_ok()) status = co_await complete_write(context, fan_out, write, rollback_guard_);
     if (status.get_code() != ErrorCode::kStaleEpoch) co_return status;
     mark_coverage("client_write_crosses_epoch");
@@ -70,13 +74,20 @@ Task<Status> SharedWriter::send_write(const IoContext& io, const VersionedWrite&
   }
 }
 
+bool SharedWriter::take_reserved_token(const IoContext& io, const BlockRange& range,
+                                       std::optional<RangeLockCache::TokenUse>& use) {
+  const std::lock_guard lock(writes_.mutex);
+  if (writes_.range_locks.can_write(range, group_.get_membership().epoch, io.get_access_generation()))
+    use.emplace(writes_.range_locks);
+  return use.has_value();
+}
+
 Task<Status> SharedWriter::write_blocks(const IoContext& io, BlockRange range, ByteSpan data) {
   VersionedWrite write(range, data);
   Status status = ErrorCode::kLockNotHeld;
-  if (range_locks_.can_write(range, group_.get_membership().epoch, io.get_access_generation())) {
+  if (GuardedOptional<RangeLockCache::TokenUse> use(writes_.mutex); take_reserved_token(io, range, use)) {
     mark_coverage("range_locked_write");
-    const RangeLockCache::TokenUse use(range_locks_);
-    write.set_version(make_range_locked_version(use.token, io.get_requester().attachment_id));
+    write.set_version(make_range_locked_version(use->token, io.get_requester().attachment_id));
     status = co_await send_write(io, write, kRequestUnderRangeLock);
   }
   while (status.get_code() == ErrorCode::kLockNotHeld) {

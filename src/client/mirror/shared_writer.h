@@ -9,18 +9,21 @@ namespace twinblock {
 // The full-block writes and discards of one shared attachment in one group.
 class SharedWriter {
  public:
-  SharedWriter(AttachmentIoState& io_state, MirrorGroup& group, RollbackGuard& rollback_guard)
-      : group_(group), rollback_guard_(rollback_guard), tokens_(io_state, group, &range_locks_) {}
+  SharedWriter(AttachmentIoState& io_state, MirrorGroup& group, RollbackGuard& rollback_guard,
+               WriteState& writes)
+      : group_(group), rollback_guard_(rollback_guard), writes_(writes), tokens_(io_state, group, &writes) {}
 
   // Empty data discards the range.
   Task<Status> write_blocks(const IoContext& io, BlockRange range, ByteSpan data);
 
  private:
+  bool take_reserved_token(const IoContext& io, const BlockRange& range,
+                           std::optional<RangeLockCache::TokenUse>& use);
   Task<Status> send_write(const IoContext& io, const VersionedWrite& write, uint8_t flags);
 
   MirrorGroup& group_;
   RollbackGuard& rollback_guard_;
-  RangeLockCache range_locks_;
+  WriteState& writes_;
   TokenSource tokens_;
 };
 

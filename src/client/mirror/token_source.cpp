@@ -48,8 +48,8 @@ Task<Result<TokenGrant>> TokenSource::request_token(const EpochContext& context,
       is_rule_enabled(ProtocolRule::kTokenProbe) ? members.all & ~to_mask(owner) : 0;
   ReplicaFanOut fan_out(context, range);
   fan_out.get_header().argument = token_count;
-  if (range_locks_ != nullptr) {
-    range_locks_->remove_locks(range);
+  if (writes_ != nullptr) {
+    writes_->remove_range_locks(range);
     fan_out.get_header().flags |= kRequestRevokesRangeLocks;
     if (members.all == members.in_sync && is_within_lock_unit(range)) {
       fan_out.get_header().flags |= kRequestRangeLock;

@@ -2,7 +2,7 @@
 
 #include "client/io/attachment_io_state.h"
 #include "client/mirror/mirror_group.h"
-#include "client/mirror/range_lock_cache.h"
+#include "client/mirror/write_state.h"
 
 namespace twinblock {
 
@@ -16,9 +16,9 @@ struct TokenGrant {
 // idle share a round, except that overlapping ones get different tokens: a version names one content (C2).
 class TokenSource final : private Runnable {
  public:
-  // `range_locks` is null for an exclusive attachment, whose rounds have no locks to revoke.
-  TokenSource(AttachmentIoState& io_state, MirrorGroup& group, RangeLockCache* range_locks)
-      : io_state_(io_state), group_(group), range_locks_(range_locks) {}
+  // `writes` is null for an exclusive attachment, whose rounds have no range locks to revoke.
+  TokenSource(AttachmentIoState& io_state, MirrorGroup& group, WriteState* writes)
+      : io_state_(io_state), group_(group), writes_(writes) {}
 
   // Returns a token that was issued after this call, and confirmed by every replica (C1).
   Task<Result<TokenGrant>> acquire_token(const IoContext& io, BlockRange range);
@@ -32,7 +32,7 @@ class TokenSource final : private Runnable {
 
   AttachmentIoState& io_state_;
   MirrorGroup& group_;
-  RangeLockCache* range_locks_;
+  WriteState* writes_;
   IntrusiveList<AutoUnlinkHook> waiting_requests_;
 };
 

@@ -1,0 +1,64 @@
+// Q2: extends C5 to the queues of an attachment. Only the node's thread checks an epoch of the group.
+//
+// A queue can process a reply long after the node has checked a later epoch, and that check has not covered
+// the reply. So a queue reports a result only if it has added its observations while the node still admitted
+// their epoch. Otherwise it repeats the step, like one that a newer record has aborted.
+#pragma once
+
+#include <boost/container/flat_map.hpp>
+#include <mutex>
+#include <optional>
+
+#include "client/mirror/mirror_group.h"
+#include "client/queues/optional_mutex.h"
+
+namespace twinblock {
+
+// A block that had this version, or a higher one, on every replica.
+struct ObservedBlock {
+  BlockRange range;
+  Version version;  // Zero if there is no such block.
+};
+
+struct ObservedBlocks {
+  ObservedBlock newest_write;
+  ObservedBlock newest_read;
+};
+
+// All methods are thread-safe. `group` is the caller's own.
+class EpochExchange {
+ public:
+  struct Verdict {
+    std::optional<Epoch> admitted_epoch;
+    Epoch refused_epoch{};
+
+    bool operator==(const Verdict&) const = default;
+  };
+
+  // Returns whether the record of `group` is newer than all earlier ones.
+  bool publish_record(const MirrorGroup& group);
+  void adopt_newest_record(MirrorGroup& group);
+
+  Verdict get_verdict();
+  // Returns whether it has changed.
+  bool set_verdict(const Verdict& verdict);
+
+  // Also adds the commit sequences that `group` has for the volume. Returns false, and adds nothing, unless
+  // the epoch of `group` is admitted.
+  bool add_observations(MirrorGroup& group, VolumeId volume_id, const ObservedBlocks& blocks);
+  // For the node. Raises the commit sequences of `group`, and returns the blocks since the last call.
+  ObservedBlocks take_observations(MirrorGroup& group);
+  // For the node, whose own write is newer than those of the queues.
+  void drop_newest_write();
+
+ private:
+  OptionalMutex mutex_{true};
+  Verdict verdict_;
+  ObservedBlocks blocks_;
+  boost::container::small_flat_map<std::pair<int, VolumeId>, uint64_t, kMaxReplicaCount>
+      commit_sequences_;  // By replica index.
+  Epoch record_epoch_{};
+  std::string serialized_record_;
+};
+
+}  // namespace twinblock
