@@ -28,7 +28,7 @@ inline void throw_if_error(twinblock_status status) {
   if (status != TWINBLOCK_OK) throw Error(status);
 }
 
-// Must outlive its volumes.
+// Must outlive its volumes and queues.
 class Node {
  public:
   explicit Node(const twinblock_node_options& options = {}) {
@@ -141,6 +141,37 @@ class Volume {
 
  private:
   std::unique_ptr<twinblock_volume, decltype(&twinblock_detach)> handle_{nullptr, twinblock_detach};
+};
+
+// Only the thread that constructs it may use and destroy it. The destructor runs the pending callbacks.
+class Queue {
+ public:
+  explicit Queue(Node& node) {
+    twinblock_queue* queue = nullptr;
+    throw_if_error(twinblock_open_queue(node.get_handle(), &queue));
+    handle_.reset(queue);
+  }
+
+  twinblock_queue* get_handle() const { return handle_.get(); }
+  // Sets request.struct_size.
+  [[nodiscard]] twinblock_status submit(Volume& volume, twinblock_io_request request) {
+    request.struct_size = sizeof(request);
+    return twinblock_submit_queue_io(get_handle(), volume.get_handle(), &request);
+  }
+  // Returns how many callbacks ran.
+  size_t poll(int64_t timeout_us) {
+    size_t callback_count = 0;
+    throw_if_error(twinblock_poll_queue(get_handle(), timeout_us, &callback_count));
+    return callback_count;
+  }
+  int get_descriptor() {
+    int file_descriptor = -1;
+    throw_if_error(twinblock_get_queue_descriptor(get_handle(), &file_descriptor));
+    return file_descriptor;
+  }
+
+ private:
+  std::unique_ptr<twinblock_queue, decltype(&twinblock_close_queue)> handle_{nullptr, twinblock_close_queue};
 };
 
 }  // namespace v1

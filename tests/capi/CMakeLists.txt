@@ -1,6 +1,6 @@
 # These need a running cluster, so tests/cluster/client/test_library.py runs them and ctest does not.
 add_executable(library_scenarios control_scenarios.cpp counter_scenarios.cpp event_loop_scenarios.cpp
-               host_process_scenarios.cpp library_scenarios.cpp lifetime_scenarios.cpp)
+               host_process_scenarios.cpp library_scenarios.cpp lifetime_scenarios.cpp queue_scenarios.cpp)
 target_link_libraries(library_scenarios PRIVATE twinblock_shared GTest::gmock GTest::gtest_main PkgConfig::liburing
                       spdlog::spdlog)
 add_executable(plugin_host plugin_host.cpp)
@@ -10,6 +10,8 @@ add_executable(library_benchmark library_benchmark.cpp)
 target_link_libraries(library_benchmark PRIVATE twinblock_shared fmt::fmt)
 add_executable(append_benchmark append_benchmark.cpp)
 target_link_libraries(append_benchmark PRIVATE twinblock_shared fmt::fmt)
+add_executable(queue_benchmark queue_benchmark.cpp)
+target_link_libraries(queue_benchmark PRIVATE twinblock_shared fmt::fmt)
 
 add_executable(abi_program_current abi_program.c)
 foreach(release 1.0.0 1.1.0)

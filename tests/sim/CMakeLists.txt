@@ -6,7 +6,9 @@ if(TWINBLOCK_SIMULATION)
   add_test(NAME simulator.fixed_seeds COMMAND simulator --first-seed 1 --seeds-per-job 1000
                                               --require-coverage ${PROJECT_SOURCE_DIR}/src)
   add_test(NAME simulator.disabled_rules COMMAND simulator --check-rules core)
-  set_tests_properties(simulator.fixed_seeds simulator.disabled_rules PROPERTIES RUN_SERIAL ON TIMEOUT 1800)
+  add_test(NAME simulator.queues COMMAND simulator --queues --first-seed 1 --seeds 2000)
+  set_tests_properties(simulator.fixed_seeds simulator.queues simulator.disabled_rules
+                       PROPERTIES RUN_SERIAL ON TIMEOUT 1800)
   add_test(NAME simulator.misspelled_rule COMMAND simulator --seed 1 --disable-rule epoch_chek)
   set_tests_properties(simulator.misspelled_rule PROPERTIES PASS_REGULAR_EXPRESSION "epoch_chek not in")
   # In this seed, the manager refuses the first request to remove the IOPS limit.

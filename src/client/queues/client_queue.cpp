@@ -13,8 +13,7 @@ class Queue final : public ClientQueue, private NodeServices {
         post_(std::move(post)),
         node_(std::move(node)),
         connections_(environment, data_network, DialPolicy::kEager),
-        clock_(
-            environment, [this] { run_tick(); }, [this](Duration) { handle_pause(); }) {
+        clock_(environment, [this] { run_tick(); }, [this](Duration) { handle_pause(); }) {
     update_revocations();
   }
   ~Queue() override {

@@ -1,5 +1,6 @@
 """The public C and C++ library against real processes. The scenarios are in tests/capi."""
 
+import json
 import re
 import subprocess
 
@@ -27,6 +28,11 @@ SANITIZED_SCENARIOS = [
     "MiscompareReturnsTheCurrentBytes",
     "OneConditionalPreemptionSucceeds",
     "PassesMessagesToTheLogCallback",
+    "PreemptionFencesAllQueues",
+    "QueueOutlivesADetachAndServesTheNextAttachment",
+    "QueueRunsOnItsDescriptorAndDrainsOnClose",
+    "QueuesTakingTurnsMatchReference",
+    "QueuesUpdateOneBlockConcurrently",
     "RefusesBlockingCallInCallback",
     "RejectsBadAdditions",
     "RejectsBadRequestsAndChangesNothing",
@@ -43,6 +49,7 @@ OTHER_SCENARIOS = [
     "NewProcessFencesItsPredecessorByReservation",
     "PreemptionFencesTheHolder",
     "RejectsBadNames",
+    "RejectsBadUseOfAQueue",
     "ReservationExcludesOtherNodes",
     "RunsCallbacksOutsideSubmit",
     "ToleratesUnstableBuffer",
@@ -81,6 +88,13 @@ def test_example_appends_to_shared_log(cluster):
     run_program(cluster, "shared_log", "log", "node-1", "first", "second")
     output = run_program(cluster, "shared_log", "log", "node-2", "third")
     assert output.splitlines() == ["0 node-1: first", "1 node-1: second", "2 node-2: third"]
+
+
+@pytest.mark.parametrize("operation", ["write", "read"])
+def test_queue_benchmark_runs(cluster, operation):
+    cluster.create_volume("data", size="16M")
+    assert json.loads(run_program(cluster, "queue_benchmark", "data", operation, "2", "8", "0.5"))["iops"] > 0
+    cluster.verify_volume("data")
 
 
 def test_library_exports_only_its_c_functions_with_their_versions():
