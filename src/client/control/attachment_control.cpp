@@ -89,7 +89,7 @@ void AttachmentControl::collect_queue_observations() {
 void AttachmentControl::run_tick(TimePoint now) {
   load_meter_.run_tick(now, has_started_io());
   if (!link_ || is_queue() || is_fenced()) return;
-  for (const auto& [group_id, channel] : channels_) channel->assist_queues();
+  for (const auto& [group_id, channel] : channels_) channel->resend_old_unlocks();
 }
 
 void AttachmentControl::handle_pause(Duration gap) {

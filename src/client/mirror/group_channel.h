@@ -17,11 +17,7 @@ class GroupChannel {
 
   MirrorGroup& get_group() const { return *group_; }
   RollbackGuard& get_rollback_guard() { return rollback_guard_; }
-  // Call on each tick of a node with queues. Completes the background work for which they depend on it.
-  void assist_queues() {
-    rollback_guard_.restart_check();
-    locked_writer_.resend_old_unlocks();
-  }
+  void resend_old_unlocks() { locked_writer_.resend_old_unlocks(); }
 
   // For a prefix of `range`, returns the runs of every replica that are not settled zeros. They may overlap.
   Task<Status> read_nonzero_runs(const IoContext& io, BlockRange range, RunBuffer& result);

@@ -71,48 +71,56 @@ void RollbackGuard::collect_observations() {
 
 void RollbackGuard::end_queue_admission() {
   if (exchange_ == nullptr || is_queue_) return;
-  exchange_->set_verdict({});
+  exchange_->set_admitted_epoch(std::nullopt);
   collect_observations();
 }
 
 void RollbackGuard::publish_verdict() {
   if (exchange_ == nullptr) return;
   const auto admitted_epoch = admits_io_ ? std::optional(group_.get_membership().epoch) : std::nullopt;
-  if (exchange_->set_verdict({admitted_epoch, refused_epoch_})) io_state_.link->notify_other_threads();
+  if (exchange_->set_admitted_epoch(admitted_epoch)) io_state_.link->notify_other_threads();
 }
 
 void RollbackGuard::apply_shared_changes() {
   exchange_->adopt_newest_record(group_);
-  if (!is_queue_) return;
-  const EpochExchange::Verdict verdict = exchange_->get_verdict();
-  admits_io_ = verdict.admitted_epoch == group_.get_membership().epoch;
-  refused_epoch_ = verdict.refused_epoch;
-  if (admits_io_ || refused_epoch_ == group_.get_membership().epoch) verdict_changes_.notify_all();
+  if (is_queue_) {
+    admits_io_ = exchange_->is_admitted(group_);
+    verdict_changes_.notify_all();
+  } else if (!admits_io_) {
+    io_state_.background_tasks.spawn(check_for_queues());
+  }
 }
 
-void RollbackGuard::restart_check() {
-  if (!admits_io_ && refused_epoch_ != group_.get_membership().epoch && background_check_count_ == 0)
-    io_state_.background_tasks.spawn(verify_in_background());
+Task<> RollbackGuard::check_for_queues() {
+  if (std::exchange(is_checking_for_queues_, true)) co_return;
+  while (!admits_io_ && checked_request_id_ < exchange_->get_last_request_id()) {
+    const uint64_t request_id = exchange_->get_last_request_id();
+    const IoContext io(io_state_.requester, io_state_.clock,
+                       io_state_.clock.observe_time() + io_state_.io_timeout);
+    Status status = co_await verify_replicas(io);
+    // Each request of a queue has a deadline of its own, and gets the fence from its own attachment (C4).
+    if (!io_state_.requester.fence_status.is_ok()) break;
+    if (status.is_ok() || status.get_code() == ErrorCode::kTimeout) continue;
+    checked_request_id_ = request_id;
+    exchange_->publish_check_error(request_id, std::move(status));
+    io_state_.link->notify_other_threads();
+  }
+  is_checking_for_queues_ = false;
 }
 
 Task<Status> RollbackGuard::wait_for_verdict(const IoContext& io) {
-  for (apply_shared_changes(); !admits_io_;) {
+  exchange_->adopt_newest_record(group_);
+  for (uint64_t request_id = 0;; co_await verdict_changes_.wait(io.get_deadline())) {
+    admits_io_ = exchange_->is_admitted(group_);
+    if (admits_io_) co_return Status();
     TWINBLOCK_CO_RETURN_IF_ERROR(io_state_.requester.fence_status);
-    if (refused_epoch_ != Epoch{} && refused_epoch_ == group_.get_membership().epoch)
-      co_return make_refusal_error();
     if (io.has_expired()) co_return make_timeout_error();
-    co_await verdict_changes_.wait(io.get_deadline());
+    if (request_id == 0) {
+      request_id = exchange_->add_check_request();
+      io_state_.link->notify_other_threads();
+    }
+    TWINBLOCK_CO_RETURN_IF_ERROR(exchange_->get_check_error(request_id));
   }
-  co_return Status();
-}
-
-Status RollbackGuard::make_refusal_error() const {
-  return make_error(
-      ErrorCode::kDataLoss,
-      "the replicas of group {} cannot show the commits that this node has seen there: their drives were "
-      "restored or have lost writes, or they restarted too often while it was out of contact; to accept "
-      "their content, detach the volume and attach it again",
-      to_integer(group_.get_id()));
 }
 
 Status RollbackGuard::make_timeout_error() const {
@@ -177,7 +185,7 @@ void RollbackGuard::on_epoch_end() {
 void RollbackGuard::on_epoch_start() {
   if (exchange_ != nullptr && exchange_->publish_record(group_)) io_state_.link->notify_other_threads();
   if (is_queue_) {
-    admits_io_ = exchange_->get_verdict().admitted_epoch == group_.get_membership().epoch;
+    admits_io_ = exchange_->is_admitted(group_);
     return verdict_changes_.notify_all();
   }
   // Targets refuse attachments in the other phases, so IO only waits there for the next epoch.
@@ -190,19 +198,26 @@ void RollbackGuard::on_epoch_start() {
 }
 
 Task<> RollbackGuard::verify_in_background() {
-  ++background_check_count_;
   co_await sleep_for(io_state_.clock.get_environment(), 0s);  // The group is in the middle of an update.
   const IoContext io(io_state_.requester, io_state_.clock,
                      io_state_.clock.observe_time() + io_state_.io_timeout);
   // The next IO repeats a check that has not completed, and reports a refusal.
   static_cast<void>(co_await verify_replicas(io));
-  --background_check_count_;
+  // A queue may have asked while the previous epoch was admitted.
+  if (exchange_ != nullptr) co_await check_for_queues();
 }
 
 Task<Status> RollbackGuard::verify_replicas(const IoContext& io) {
   if (is_queue_) co_return co_await wait_for_verdict(io);
   while (!admits_io_) {
-    if (refused_epoch_ == group_.get_membership().epoch) co_return make_refusal_error();
+    if (refused_epoch_ == group_.get_membership().epoch) {
+      co_return make_error(
+          ErrorCode::kDataLoss,
+          "the replicas of group {} cannot show the commits that this node has seen there: their drives were "
+          "restored or have lost writes, or they restarted too often while it was out of contact; to accept "
+          "their content, detach the volume and attach it again",
+          to_integer(group_.get_id()));
+    }
     if (io.has_expired()) co_return make_timeout_error();
     const Semaphore::Permit permit = co_await verification_lock_.acquire(1, io.get_deadline());
     const EpochContext context(io, group_);
@@ -238,7 +253,6 @@ Task<Status> RollbackGuard::check_epoch(const EpochContext& context) {
                   to_integer(io_state_.requester.attachment_id), to_integer(context.members.epoch),
                   to_integer(group_.get_id()));
     refused_epoch_ = context.members.epoch;
-    publish_verdict();
   } else {
     mark_coverage("c5_accepted");
     accept_epoch();

@@ -32,8 +32,6 @@ class RollbackGuard final : private MirrorGroup::EpochListener {
   void apply_shared_changes();
   // On the node's thread: adds what the queues have seen to this guard and its group.
   void collect_observations();
-  // On the node's thread: repeats a check that has not completed, for which a queue may be waiting.
-  void restart_check();
 
  private:
   struct KnownBlock : ObservedBlock {
@@ -56,7 +54,7 @@ class RollbackGuard final : private MirrorGroup::EpochListener {
   Task<Status> wait_for_verdict(const IoContext& io);
   void publish_verdict();
   void end_queue_admission();
-  Status make_refusal_error() const;
+  Task<> check_for_queues();
   Status make_timeout_error() const;
 
   std::optional<int> find_member(const KnownReplica& known) const;
@@ -87,7 +85,8 @@ class RollbackGuard final : private MirrorGroup::EpochListener {
   Epoch refused_epoch_{};
   bool has_served_after_rollback_ = false;  // A replica that has gone back was found in_sync.
   Semaphore verification_lock_;
-  size_t background_check_count_ = 0;
+  bool is_checking_for_queues_ = false;
+  uint64_t checked_request_id_ = 0;
   WaitQueue verdict_changes_{io_state_.clock.get_environment()};
 };
 

@@ -21,19 +21,40 @@ void EpochExchange::adopt_newest_record(MirrorGroup& group) {
   group.update(record);
 }
 
-EpochExchange::Verdict EpochExchange::get_verdict() {
+bool EpochExchange::is_admitted(const MirrorGroup& group) {
   const std::lock_guard lock(mutex_);
-  return verdict_;
+  return admitted_epoch_ == group.get_membership().epoch;
 }
 
-bool EpochExchange::set_verdict(const Verdict& verdict) {
+bool EpochExchange::set_admitted_epoch(std::optional<Epoch> epoch) {
   const std::lock_guard lock(mutex_);
-  return std::exchange(verdict_, verdict) != verdict;
+  return std::exchange(admitted_epoch_, epoch) != epoch;
+}
+
+uint64_t EpochExchange::add_check_request() {
+  const std::lock_guard lock(mutex_);
+  return ++last_request_id_;
+}
+
+Status EpochExchange::get_check_error(uint64_t request_id) {
+  const std::lock_guard lock(mutex_);
+  return request_id <= failed_request_id_ ? check_error_ : Status();
+}
+
+uint64_t EpochExchange::get_last_request_id() {
+  const std::lock_guard lock(mutex_);
+  return last_request_id_;
+}
+
+void EpochExchange::publish_check_error(uint64_t last_request_id, Status error) {
+  const std::lock_guard lock(mutex_);
+  failed_request_id_ = last_request_id;
+  check_error_ = std::move(error);
 }
 
 bool EpochExchange::add_observations(MirrorGroup& group, VolumeId volume_id, const ObservedBlocks& blocks) {
   const std::lock_guard lock(mutex_);
-  if (verdict_.admitted_epoch != group.get_membership().epoch) return false;
+  if (admitted_epoch_ != group.get_membership().epoch) return false;
   if (blocks.newest_write.version != Version{}) blocks_.newest_write = blocks.newest_write;
   if (blocks.newest_read.version > blocks_.newest_read.version) blocks_.newest_read = blocks.newest_read;
   for (int index = 0; index < group.get_membership().get_replica_count(); ++index) {

@@ -28,20 +28,20 @@ struct ObservedBlocks {
 // All methods are thread-safe. `group` is the caller's own.
 class EpochExchange {
  public:
-  struct Verdict {
-    std::optional<Epoch> admitted_epoch;
-    Epoch refused_epoch{};
-
-    bool operator==(const Verdict&) const = default;
-  };
-
   // Returns whether the record of `group` is newer than all earlier ones.
   bool publish_record(const MirrorGroup& group);
   void adopt_newest_record(MirrorGroup& group);
 
-  Verdict get_verdict();
+  bool is_admitted(const MirrorGroup& group);
   // Returns whether it has changed.
-  bool set_verdict(const Verdict& verdict);
+  bool set_admitted_epoch(std::optional<Epoch> epoch);
+
+  // A queue that is not admitted asks for a check, and gets the error of one that starts afterwards.
+  uint64_t add_check_request();
+  Status get_check_error(uint64_t request_id);
+  // For the node.
+  uint64_t get_last_request_id();
+  void publish_check_error(uint64_t last_request_id, Status error);
 
   // Also adds the commit sequences that `group` has for the volume. Returns false, and adds nothing, unless
   // the epoch of `group` is admitted.
@@ -53,10 +53,13 @@ class EpochExchange {
 
  private:
   OptionalMutex mutex_{true};
-  Verdict verdict_;
+  std::optional<Epoch> admitted_epoch_;
   ObservedBlocks blocks_;
   boost::container::small_flat_map<std::pair<int, VolumeId>, uint64_t, kMaxReplicaCount>
       commit_sequences_;  // By replica index.
+  uint64_t last_request_id_ = 0;
+  uint64_t failed_request_id_ = 0;
+  Status check_error_;
   Epoch record_epoch_{};
   std::string serialized_record_;
 };

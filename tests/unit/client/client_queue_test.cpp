@@ -122,6 +122,28 @@ TEST_F(ClientQueueTest, RepeatsAWriteWhoseRepliesItProcessesAfterTheNodeHasAccep
   EXPECT_TRUE(output_ == data);
 }
 
+TEST_F(ClientQueueTest, GetsTheConflictThatPreventsTheCheckOfRestartedReplicas) {
+  attach_with_queues(kShared);
+  ASSERT_EQ(write_on_queue(0, make_bytes(1)), ErrorCode::kOk);
+  Client& holder = attach(kShared);
+  pb::ReservationRequest request;
+  request.set_other_key(1);
+  request.set_current_key(1);
+  request.set_type(pb::RESERVATION_TYPE_EXCLUSIVE_ACCESS);
+  const auto change_reservation = [&](pb::ReservationAction action) {
+    request.set_action(action);
+    return simulation_.run_task(holder.volume->change_reservation(request)).get_code();
+  };
+  ASSERT_EQ(change_reservation(pb::RESERVATION_ACTION_REGISTER), ErrorCode::kOk);
+  ASSERT_EQ(change_reservation(pb::RESERVATION_ACTION_ACQUIRE), ErrorCode::kOk);
+  for (Target& target : targets_) target.shard.reset();
+  for (Target& target : targets_) start_target(target);
+  wait_until_healthy();
+  EXPECT_EQ(read_on_queue(0), ErrorCode::kReservationConflict);
+  ASSERT_EQ(change_reservation(pb::RESERVATION_ACTION_RELEASE), ErrorCode::kOk);
+  EXPECT_EQ(read_on_queue(0), ErrorCode::kOk);
+}
+
 TEST_F(ClientQueueTest, FollowsAFailoverThatItMissedWhileIdle) {
   attach_with_queues(kExclusive);
   ASSERT_EQ(write_on_queue(0, make_bytes(1)), ErrorCode::kOk);
