@@ -4,3 +4,5 @@ if(TWINBLOCK_SANITIZERS)
   # A sanitized library needs the C++ part of the sanitizer runtime.
   set_target_properties(shared_log PROPERTIES LINKER_LANGUAGE CXX)
 endif()
+add_executable(page_engine page_engine.cpp)
+target_link_libraries(page_engine PRIVATE twinblock_shared Threads::Threads)

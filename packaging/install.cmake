@@ -34,7 +34,7 @@ install(DIRECTORY include/twinblock TYPE INCLUDE)
 install(FILES ${output_directory}/twinblock.pc DESTINATION ${library_directory}/pkgconfig)
 install(FILES ${source_directory}/library/twinblock-config.cmake ${output_directory}/twinblock-config-version.cmake
         DESTINATION ${library_directory}/cmake/twinblock)
-install(FILES examples/shared_log.c DESTINATION share/doc/libtwinblock-dev/examples)
+install(FILES examples/shared_log.c examples/page_engine.cpp DESTINATION share/doc/libtwinblock-dev/examples)
 
 set(components program library development)
 set(package_names twinblock libtwinblock${PROJECT_VERSION_MAJOR} libtwinblock-dev)

@@ -41,3 +41,14 @@ class FilteredDrive:
         self.drive_path.unlink()
         subprocess.run(["losetup", "--detach", self.device], check=True)
         subprocess.run(["umount", "--lazy", self.mount_path], check=True)
+
+
+class VolatileCacheDrive(FilteredDrive):
+    def __init__(self, cluster, target_id, sector_bytes):
+        parameters = ["cache=writeback", "cache-min-block-size=4096"]
+        super().__init__(cluster, target_id, ["cache"], parameters, sector_bytes)
+
+    def drop_unsynced_writes(self):
+        self.nbdkit.kill()
+        self.detach_device()
+        self.attach_device()

@@ -4,20 +4,9 @@ import time
 
 import pytest
 
-from harness.filtered_drive import FilteredDrive
+from harness.filtered_drive import VolatileCacheDrive
 from harness.history import History
 from harness.media import erase_cluster
-
-
-class VolatileCacheDrive(FilteredDrive):
-    def __init__(self, cluster, target_id, sector_bytes):
-        parameters = ["cache=writeback", "cache-min-block-size=4096"]
-        super().__init__(cluster, target_id, ["cache"], parameters, sector_bytes)
-
-    def drop_unsynced_writes(self):
-        self.nbdkit.kill()
-        self.detach_device()
-        self.attach_device()
 
 
 @pytest.mark.parametrize("is_buffered, sector_bytes", [(False, 512), (False, 4096), (True, 4096)])
