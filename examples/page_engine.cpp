@@ -241,7 +241,10 @@ class Flusher {
 void run_flusher(const char* node_name, bool follows_log) {
   twinblock::Node node({.node_name = node_name});
   Flusher flusher(node);
-  for (flusher.apply_log(); follows_log; flusher.apply_log()) std::this_thread::sleep_for(kPollInterval);
+  if (follows_log) {
+    for (;; std::this_thread::sleep_for(kPollInterval)) flusher.apply_log();
+  }
+  flusher.apply_log();
   flusher.print_pages();
 }
 
