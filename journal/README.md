@@ -45,6 +45,7 @@ One file for each design decision, with its options, figures and failed attempts
 - [Extending the library's API](decisions/library-api.md)
 - [Fork and exit in the library](decisions/library-lifetime.md)
 - [The library on patterns other than the main job](decisions/library-patterns.md)
+- [Several queues for one attachment](decisions/library-queues.md)
 - [Revoking the block lock of a stopped node](decisions/lock-revocation.md)
 - [Limits that a cluster reaches with time](decisions/long-running-clusters.md)
 - [Blocks that no replica can prove current](decisions/lost-blocks.md)
