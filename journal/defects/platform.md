@@ -15,3 +15,15 @@ All were found by trying, on release 1.1.0, circumstances from public bug report
 | A failed allocation aborted the process. | No handler | The thread retries for 30 s, which its peers see as a pause. In the library, this covers only IO buffers and coroutine frames. | `test_resource_limits.py` |
 | `--check` accepted `${POD_IP}`, a CIDR suffix, `eth0`, and `0.0.0.0` as `advertised_host`. | No validation | Every host is validated. | `test_generated_configuration.py` |
 | With a bind-mounted configuration, `drive add` formatted the drive, failed, and then needed `--force`. | A mount point cannot be replaced. | The file is rewritten unchanged before the format. Writing in place was rejected, because it is not atomic. | The same |
+
+## A child that was forked during the first handshake could not connect
+
+**Symptom.** `ChildrenForkedDuringAHandshakeOpenNodes` failed once on a busy machine: a child's attach hung until its alarm.
+
+**Cause.** The compute thread registered its fork handlers at its first job. A fork that was already waiting for the event loop ignores such handlers, so it did
+not wait for the job. The child then probably inherited a lock of OpenSSL; only its waiting event loop was seen in the debugger.
+
+**Fix.** The handlers are registered when the program or library is loaded.
+
+**Test.** That scenario, with a temporary sleep of 2 ms before the old point of registration: 2 of 29 runs failed before the fix, and none of 83 after it. Without
+the sleep, 139 runs did not reproduce it.

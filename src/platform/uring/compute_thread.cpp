@@ -31,6 +31,12 @@ void reset_after_fork() {
   has_lost_thread = thread_count > 0;
 }
 
+// Not at the first job: a fork that is already in progress ignores a handler that is registered meanwhile.
+[[gnu::constructor]] void register_fork_handlers() {
+  const int error_number = pthread_atfork(pause_jobs, resume_jobs, reset_after_fork);
+  TWINBLOCK_CHECK(error_number == 0);
+}
+
 }  // namespace
 
 struct ComputeThread::Job {
@@ -56,9 +62,8 @@ Task<> ComputeThread::run_computation(std::function<void()> function) {
 
 bool ComputeThread::try_start_thread() {
   if (has_lost_thread) return false;
-  static const bool kHasHandlers =
-      pthread_atfork(pause_jobs, resume_jobs, reset_after_fork) == 0 && std::atexit(pause_jobs) == 0;
-  TWINBLOCK_CHECK(kHasHandlers);
+  static const bool kHasExitHandler = std::atexit(pause_jobs) == 0;
+  TWINBLOCK_CHECK(kHasExitHandler);
   // The thread inherits the mask, and must not receive a signal that the program waits for.
   sigset_t all_signals;
   sigset_t previous_signals;
