@@ -21,7 +21,8 @@ class ClientQueueTest : public ClientTest {
 
   PostFunction make_post_function(sim::Process& process) {
     return [this, &process](std::function<void()> function) {
-      process.schedule(messages_.emplace_back(std::move(function)));
+      Callback& message = messages_.emplace_back(std::move(function));
+      if (&process != delayed_process_) process.schedule(message);
     };
   }
   void attach_with_queues(pb::AttachmentMode mode) {
@@ -67,6 +68,7 @@ class ClientQueueTest : public ClientTest {
   }
 
   sim::Process& node_process_ = simulation_.add_process(kNodeName, Role::kClient);
+  const sim::Process* delayed_process_ = nullptr;  // Messages to it do not arrive before the test ends.
   std::deque<Callback> messages_;
   std::unique_ptr<MultiQueueNode> node_;
   std::unique_ptr<Attachment> volume_;
@@ -79,11 +81,11 @@ class ClientQueueTest : public ClientTest {
 
 TEST_F(ClientQueueTest, LaterWriteOfAnotherQueueIsNotSuperseded) {
   attach_with_queues(kExclusive);
-  for (uint8_t value = 1; value <= 5; ++value)
-    ASSERT_EQ(write_on_queue(0, make_bytes(value)), ErrorCode::kOk);
-  ASSERT_EQ(write_on_queue(1, make_bytes(9)), ErrorCode::kOk);
-  ASSERT_EQ(read_on_queue(0), ErrorCode::kOk);
-  EXPECT_TRUE(output_ == make_bytes(9));
+  for (uint8_t value = 1; value <= 9; ++value) {
+    ASSERT_EQ(write_on_queue(value % 2, make_bytes(value)), ErrorCode::kOk);
+    ASSERT_EQ(read_on_queue(0), ErrorCode::kOk);
+    ASSERT_TRUE(output_ == make_bytes(value));
+  }
 }
 
 TEST_F(ClientQueueTest, PartialWriteDoesNotRestoreTheSectorsThatAnotherQueueReplaced) {
@@ -114,6 +116,7 @@ TEST_F(ClientQueueTest, RepeatsAWriteWhoseRepliesItProcessesAfterTheNodeHasAccep
   const PendingStatus& status = start_io(get_view(0).write(0, data));
   ASSERT_TRUE(simulation_.run_until([this] { return count_requests(Opcode::kWrite) == 2; }));
   queues_[0].process.pause();
+  delayed_process_ = &queues_[0].process;
   simulation_.run_for(100ms);
   restore_images();
   queues_[0].process.resume();
@@ -159,10 +162,19 @@ TEST_F(ClientQueueTest, FollowsAFailoverThatItMissedWhileIdle) {
 
 TEST_F(ClientQueueTest, IdleQueueDoesNotFenceASharedAttachment) {
   attach_with_queues(kShared);
-  ASSERT_EQ(write_on_queue(0, make_bytes(1, kSectorSize)), ErrorCode::kOk);
-  queues_[0].process.pause();  // Before it has sent the unlock.
+  const Bytes sector = make_bytes(1, kSectorSize);
+  const PendingStatus& status = start_io(get_view(0).write(0, sector));
+  ASSERT_TRUE(simulation_.run_until([this] { return count_requests(Opcode::kLockedWrite) == 2; }));
+  queues_[0].process.pause();
+  simulation_.run_for(10ms);
+  for (const Target& target : targets_)
+    fabric_.block_link(queues_[0].process, target.process);  // The unlock.
+  queues_[0].process.resume();
+  ASSERT_EQ(wait_for(status), ErrorCode::kOk);
+  queues_[0].process.pause();
   simulation_.run_for(30s);
   EXPECT_EQ(write_bytes(attach(kShared, 1s), 0, make_bytes(2, kSectorSize)), ErrorCode::kOk);
+  fabric_.heal();
   queues_[0].process.resume();
   EXPECT_EQ(write_on_queue(0, make_bytes(3)), ErrorCode::kOk);
   EXPECT_FALSE(volume_->is_fenced());
