@@ -33,6 +33,10 @@ a load average of 45, so the four threads and the targets had no cores of their 
 | Write | 105,000-129,000 | 194,000-329,000 | 2.5x |
 | Read | 123,000-144,000 | 261,000-353,000 | 2.6x |
 
+A second series, at a load average of 29, gave 2.2x for writes (110,000-132,000 against 231,000-379,000) and 3.8x for reads (150,000-179,000 against
+570,000-621,000). One pair of write runs at a load average of 17 gave 147,000 and 482,000, or 3.3x. In that run the mutexes and the shared lists took about 12% of the
+client's time with four queues, and 5% with one. Lists per queue would be the next step.
+
 ## What the simulator found
 
 `--queues` sends each request to a random queue, delays the messages between threads by up to 20 ms, and replaces queues at random. Its queues interleave
@@ -40,3 +44,13 @@ only where a task suspends; the library's scenarios under ThreadSanitizer cover 
 
 At first a queue learned only whether the node had admitted or refused an epoch. If a reservation denied the check's read, the queue's IO timed out instead of
 returning the conflict (seed 13451, and three with `--destroy-data`). A queue now gets the error of a check that started after its request.
+
+Each part was removed in turn, to see that a check fails:
+
+| Removed | First failing seed with `--queues --destroy-data` | A test of `ClientQueueTest` fails |
+|---|---|---|
+| The shared `WriteState` | 1 | Yes |
+| The shared blocks of partial writes | 13 | Yes |
+| The observations of queues | 54 | Yes |
+| The refusal of late observations | Not run | Yes |
+| The resend of unlocks | Not run | Yes |
