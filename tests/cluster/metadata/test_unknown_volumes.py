@@ -67,9 +67,14 @@ def test_unknown_volumes_are_kept_until_they_are_deleted_or_restored(cluster):
     assert cluster.get_status()["volume_count"] == 1
 
 
-def test_former_replica_that_rejoins_while_its_volume_is_unknown_returns_no_old_data(start_cluster):
+@pytest.mark.parametrize("has_known_volume", [True, False])
+def test_former_replica_that_rejoins_while_its_volume_is_unknown_returns_no_old_data(
+    start_cluster, has_known_volume
+):
     cluster = start_cluster(targets=3)
     cluster.create_volume("data", size="128K")
+    if has_known_volume:
+        create_volume_in_same_group(cluster)
     write_block(cluster, "old")
     former_id, drained_id = cluster.get_replica_targets("data")
     cluster.kill(former_id)

@@ -78,6 +78,25 @@ TEST_F(ForeignMetadataTest, UnknownVolumeIsKeptUntilTheOperatorDeletesIt) {
   EXPECT_THAT(get_status().DebugString(), testing::Not(HasSubstr("unknown")));
 }
 
+TEST_F(ForeignMetadataTest, EmptyGroupWaitsForRestartedHoldersUntilTheUnknownVolumeIsDeleted) {
+  const uint32_t group_id = get_group().group_id();
+  const auto get_active_epoch = [&] { return first->drives[0].replicas.at(group_id).active_record().epoch(); };
+  erase_volume_record();
+  const uint32_t epoch = get_active_epoch();
+  restart_manager([this] {
+    for (StubTarget* target : {first, second}) {
+      target->crash();
+      target->start();
+    }
+  });
+  // Longer than every timer of the group.
+  simulation.run_for(5min);
+  EXPECT_EQ(get_active_epoch(), epoch);
+  expect_admin("delete_unknown_volumes { volume_ids: 1 }");
+  simulation.run_for(100ms);
+  EXPECT_GT(get_active_epoch(), epoch);
+}
+
 TEST_F(ForeignMetadataTest, RecoveryRestoresAnUnknownVolume) {
   erase_volume_record();
   expect_admin("recover_metadata {}");
