@@ -91,6 +91,7 @@ One file for each design decision, with its options, figures and failed attempts
 - [Admission, gates and flow control in the target](decisions/target-admission.md)
 - [The duration of `scripts/test`](decisions/test-duration.md)
 - [Damaged last commits and unreadable blocks](decisions/torn-blocks.md)
+- [Replica trust as one pure function](decisions/trust-decision.md)
 - [Rename and undelete](decisions/undelete.md)
 - [Lost commits, old metadata and other undetectable faults](decisions/undetectable-faults.md)
 - [Version lists and received versions in drive format 3](decisions/version-lists.md)
