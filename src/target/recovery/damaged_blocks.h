@@ -24,10 +24,6 @@ Task<Status> copy_damaged_block(ReplicaContext& context, int source_index, Block
 // content. An error asks for a retry.
 Task<Status> copy_missing_previous_content(ReplicaContext& context);
 
-// Repairs the torn blocks of this replica, or rolls them back if they were never acknowledged or the epoch
-// accepts them. The others stay torn. An error asks for a retry.
-Task<Status> resolve_torn_blocks(ReplicaContext& context);
-
 // Whether `block` is damaged here without previous content, and its write was neither acknowledged nor read.
 Task<bool> is_damaged_half_write(ReplicaContext& context, BlockRange block);
 

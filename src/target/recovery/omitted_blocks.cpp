@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/check.h"
 #include "base/simulation_hooks.h"
 #include "target/recovery/run_cursor.h"
 
@@ -10,6 +11,7 @@ namespace twinblock {
 
 Task<Status> OmittedBlocks::store_repair(BlockStore& store, BlockRange range, RunSpan runs, ByteSpan data,
                                          std::function<Status(const Status&)> check_request) {
+  TWINBLOCK_CHECK(range.block_count <= kMaxDataBlockCount);
   mark_coverage("target_omitted_block");
   PendingRepair pending;
   pending.range = range;
