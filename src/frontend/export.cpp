@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/check.h"
 #include "base/simulation_hooks.h"
 #include "frontend/resend/export_session.h"
 
@@ -90,6 +91,7 @@ Task<Status> Export::confirm_attachment() {
 }
 
 Task<Status> Export::detach() {
+  TWINBLOCK_CHECK(!status_.is_ok());
   const Status status = co_await attachment_->detach();
   co_return status.get_code() == ErrorCode::kFenced ? Status() : status;
 }

@@ -57,7 +57,6 @@ class Export {
   size_t& get_buffered_bytes() { return buffered_bytes_; }
   uint64_t get_successful_write_count() const { return successful_write_count_; }
   const OperationGate& get_gate() const { return gate_; }
-  WriteTable& get_write_table() { return resend_records_.get_table(); }
   ResendRecords& get_resend_records() { return resend_records_; }
   CancelledRequests& get_cancelled_requests() { return cancelled_requests_; }
   HeldRequests& get_held_requests() { return held_requests_; }

@@ -2,12 +2,14 @@
 
 #include <bit>
 
+#include "base/check.h"
 #include "base/crc64.h"
 
 namespace twinblock {
 namespace {
 
 ByteSpan get_zeros(size_t size_bytes) {
+  TWINBLOCK_CHECK(size_bytes <= ExportWrite::kZeroChunkBytes);
   static const std::vector<std::byte> kZeros(ExportWrite::kZeroChunkBytes);
   return std::span(kZeros).first(size_bytes);
 }
@@ -19,6 +21,7 @@ uint32_t hash_bytes(ByteSpan bytes) { return static_cast<uint32_t>(compute_norma
 
 uint32_t ExportWrite::compute_checksum(const ByteRange& part) const {
   if (data.empty()) return allocates_zeroes ? WriteRecord::kAllocatedZeroes : WriteRecord::kDiscardedZeroes;
+  TWINBLOCK_CHECK(part.offset_bytes >= range.offset_bytes && part.get_end() <= range.get_end());
   const uint32_t data_checksum =
       hash_bytes(data.subspan(part.offset_bytes - range.offset_bytes, part.size_bytes));
   return expected.empty() ? data_checksum : data_checksum ^ std::rotl(hash_bytes(expected), 1);

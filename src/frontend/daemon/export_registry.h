@@ -52,6 +52,9 @@ class ExportRegistry {
   Task<> suspend(pb::DaemonState& state);
 
  private:
+  // How long a start or a stop waits for the fence of an earlier process's attachment.
+  static constexpr Duration kFenceTimeout = 5s;
+
   struct Entry {
     pb::ExportRecord record;
     std::shared_ptr<Export> exported;  // Null if the export failed before this process had it.
@@ -68,6 +71,7 @@ class ExportRegistry {
 
   Status create_export(Entry& entry, std::unique_ptr<Attachment>& attachment, bool is_new_export);
   Task<Status> open_export(Entry& entry, bool preempt, std::function<bool()> is_abandoned);
+  static Status make_resuming_error(std::string_view volume_name);
   Task<Status> save_state_in_batch();
   Task<> resume_export(Entry& entry, bool is_planned_restart);
   Task<Status> resume_attachment(Entry& entry);
@@ -81,7 +85,6 @@ class ExportRegistry {
   Task<> release_nbd_name(Entry& entry, bool has_failed);
   void record_nbd_client_loss(const std::string& volume_name, pb::NbdClientLoss loss);
   bool may_have_default_name(const pb::ExportRecord& record) const;
-  void remove_unreachable_writes(const pb::ExportRecord& record, Export& exported) const;
   void update_default_export();
   void publish_export(Entry& entry);
   void handle_resize(Entry& entry);

@@ -123,7 +123,7 @@ class ExportSession : public AutoUnlinkHook {
   void run_scheduled_poll();
 
   std::shared_ptr<Export> export_;
-  WriteTable& writes_ = export_->get_write_table();
+  WriteTable& writes_ = export_->get_resend_records().get_table();
   Transport& transport_;
   WriteRecord::Protocol protocol_;
   uint32_t queue_depth_;

@@ -8,6 +8,17 @@ ResendRecords::ResendRecords(Environment& environment, const Attachment& attachm
   retain_matched_records();
 }
 
+void ResendRecords::remove_unreachable_writes(bool is_name_allowed) {
+  writes_.remove_abandoned_entries([&](const WriteTable::Entry& write) {
+    return !is_name_allowed || writes_.get_record(write).protocol != WriteRecord::Protocol::kNbd;
+  });
+}
+
+void ResendRecords::remove_client_writes(uint32_t client_id) {
+  writes_.remove_abandoned_entries(
+      [&](const WriteTable::Entry& write) { return write.client_id == client_id; });
+}
+
 uint8_t ResendRecords::get_foreign_flags(uint32_t attach_count) const {
   const pb::VolumeState& volume = attachment_.get_volume_state();
   const bool was_alone = volume.attachments_size() <= 1 && volume.total_attachment_count() <= 1 &&

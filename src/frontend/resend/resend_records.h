@@ -16,8 +16,19 @@ class ResendRecords {
   ResendRecords(Environment& environment, const Attachment& attachment, const OperationGate& gate,
                 std::unique_ptr<WriteRecordStorage> storage);
 
+  // Only the files of this directory use these two.
   WriteTable& get_table() { return writes_; }
   ClientProcessWatcher& get_client_processes() { return client_processes_; }
+
+  // Only an NBD client can get from one export to the next, and only by the volume's name or the empty one.
+  void remove_unreachable_writes(bool is_name_allowed);
+  void inherit_writes(uint32_t attach_count) { writes_.inherit_entries(attach_count); }
+  void disable_inheritance() { writes_.disable_inheritance(); }
+  bool has_abandoned_writes() const { return writes_.has_abandoned_entries(); }
+  // The client has stated that it will resend none of its abandoned writes.
+  void remove_client_writes(uint32_t client_id);
+  // For a planned restart.
+  std::string encode_records() const { return std::string(to_text(std::as_bytes(writes_.get_records()))); }
   // Whether they would fail the IO of each later export too. The next one then gets a new name.
   bool has_blocking_records() const { return has_refused_late_resend_ || is_overfull(); }
   bool has_refused_late_resend() const { return has_refused_late_resend_; }

@@ -145,7 +145,7 @@ TEST_F(ExportResumptionTest, DetachKeepsTheWriteRecordsUntilTheFailureIsSaved) {
     is_save_failing_ = index == 1;
     const std::string name = fmt::format("volume-{}", index);
     const std::shared_ptr<Export> exported = registry_->get_nbd_exports().at(name);
-    WriteTable& writes = exported->get_write_table();
+    WriteTable& writes = exported->get_resend_records().get_table();
     // No later export can get the resend of an NVMe host.
     WriteTable::Entry& write = **writes.add_entry({.range = {0, kBlockSize},
                                                    .kind = WriteRecord::Kind::kData,

@@ -80,7 +80,9 @@ TEST_F(ForeignMetadataTest, UnknownVolumeIsKeptUntilTheOperatorDeletesIt) {
 
 TEST_F(ForeignMetadataTest, EmptyGroupWaitsForRestartedHoldersUntilTheUnknownVolumeIsDeleted) {
   const uint32_t group_id = get_group().group_id();
-  const auto get_active_epoch = [&] { return first->drives[0].replicas.at(group_id).active_record().epoch(); };
+  const auto get_active_epoch = [&] {
+    return first->drives[0].replicas.at(group_id).active_record().epoch();
+  };
   erase_volume_record();
   const uint32_t epoch = get_active_epoch();
   restart_manager([this] {
