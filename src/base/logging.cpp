@@ -8,6 +8,7 @@
 
 #include <mutex>
 
+#include "base/check.h"
 #include "base/log_queue.h"
 #include "base/log_rate_limiter.h"
 
@@ -122,6 +123,7 @@ void install_default_logger() {
 }
 
 void set_log_handler(LogHandler handler) {
+  TWINBLOCK_CHECK(!is_in_log_handler());
   const std::lock_guard lock(handler_mutex);
   *log_handler = std::move(handler);
 }

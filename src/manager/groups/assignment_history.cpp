@@ -1,5 +1,6 @@
 #include "manager/groups/assignment_history.h"
 
+#include "base/check.h"
 #include "manager/groups/replica_trust.h"
 #include "manager/groups/salvage_sources.h"
 #include "protocol/salvage_record.h"
@@ -9,6 +10,7 @@ namespace {
 
 // See StoredAssignment. Precondition: the drive is registered.
 std::string find_first_shard_address(const Drive& drive) {
+  TWINBLOCK_CHECK(drive.shard != nullptr);
   const Shard* first_shard = drive.target->shards.begin()->second;
   return first_shard != drive.shard && first_shard->incarnation == drive.shard->incarnation
              ? first_shard->address

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/check.h"
+
 namespace twinblock::manager {
 namespace {
 
@@ -41,6 +43,7 @@ uint64_t release_sources(pb::GroupRecord& record, uint64_t absent_mask) {
 }  // namespace
 
 void remove_oldest_merge_source(pb::GroupRecord& record) {
+  TWINBLOCK_CHECK(!record.recent_merge_sources().empty());
   auto& sources = *record.mutable_recent_merge_sources();
   auto& retained = *record.mutable_retained_merge_sources();
   if (sources[0].absent_attachment_mask() != 0) {

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/check.h"
 #include "manager/groups/deferred_copies.h"
 #include "manager/groups/destination_filter.h"
 #include "manager/groups/replica_trust.h"
@@ -84,6 +85,7 @@ void add_unreadable_blocks(const ClusterState& state, bool are_torn, ProblemList
 // Precondition: the group is available.
 pb::ProblemCause classify_group(const ClusterState& state, const RebuildProgress& progress,
                                 const Group& group) {
+  TWINBLOCK_CHECK(group.health != Health::kUnavailable);
   const bool is_stalled = progress.is_stalled() && has_permitted_copy(group);
   if (group.health == Health::kOk)
     return is_stalled ? pb::PROBLEM_CAUSE_REBUILD_STALLED : pb::PROBLEM_CAUSE_NONE;

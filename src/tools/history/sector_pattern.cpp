@@ -1,5 +1,6 @@
 #include "tools/history/sector_pattern.h"
 
+#include "base/check.h"
 #include "base/ids.h"
 #include "base/random.h"
 #include "tools/history/history.h"
@@ -7,6 +8,7 @@
 namespace twinblock::history {
 
 void fill_sector(SectorAddress address, uint64_t write_id, MutableByteSpan sector) {
+  TWINBLOCK_CHECK(sector.size() == kSectorSize);
   std::array<uint64_t, kSectorSize / sizeof(uint64_t)> words{};
   if (write_id != kZeroValue) {
     const uint64_t step = Random(write_id)() + Random(address.volume_id << 40 ^ address.sector_index)();
@@ -16,6 +18,7 @@ void fill_sector(SectorAddress address, uint64_t write_id, MutableByteSpan secto
 }
 
 uint64_t identify_sector(SectorAddress address, ByteSpan sector) {
+  TWINBLOCK_CHECK(sector.size() == kSectorSize);
   const auto write_id = load_object<uint64_t>(sector);
   std::array<std::byte, kSectorSize> expected{};
   fill_sector(address, write_id, expected);
