@@ -23,6 +23,7 @@ One file for each design decision, with its options, figures and failed attempts
 - [A drive's lease does not expire](decisions/drive-leases.md)
 - [Replacing a drive in a running target](decisions/drive-reload.md)
 - [Background work of a target](decisions/drive-scheduler.md)
+- [Encryption at rest](decisions/encryption-at-rest.md)
 - [Leader election and commits on etcd](decisions/etcd-election.md)
 - [Exhaustive model](decisions/exhaustive-model.md)
 - [The stall of a failover at the deployment's load](decisions/failover-latency.md)

@@ -42,6 +42,9 @@ class AdminSession {
   std::unique_ptr<ManagerConnection> connection_;
 };
 
+struct TargetConfig;
+Status check_same_cluster(const AdminSession& session, const TargetConfig& config);
+
 using AdminAction = std::function<Status(AdminSession&, const GlobalOptions&)>;
 
 // Adds a command that runs with a session to the cluster named by --cluster.

@@ -59,6 +59,10 @@ Result<DriveHardware> read_drive_hardware(const std::string& path, bool reads_he
       std::filesystem::canonical(fmt::format("/sys/dev/block/{}:{}", major(device), minor(device)), error);
   DriveHardware hardware;
   if (error) return hardware;
+  // An encrypted drive is a mapping of one device.
+  const std::vector<std::filesystem::path> lower_devices(
+      std::filesystem::directory_iterator(directory / "slaves", error), {});
+  if (lower_devices.size() == 1) directory = std::filesystem::canonical(lower_devices.front(), error);
   if (is_existing_path(directory / "partition")) directory = directory.parent_path();
   hardware.model = read_attribute(directory / "device/model");
   hardware.serial_number = read_attribute(directory / "device/serial");

@@ -1,0 +1,125 @@
+#include "tools/cli/drive_key_commands.h"
+
+#include <fmt/format.h>
+
+#include "base/quoted_text.h"
+#include "protocol/status_outage.h"
+#include "tools/cli/drive_encryption.h"
+#include "tools/cli/maintenance.h"
+
+namespace twinblock {
+namespace {
+
+struct KeyOptions {
+  std::string config_path = kDefaultTargetConfigPath;
+  std::string mapped_path;
+  bool skips_last_copy_check = false;
+  bool is_confirmed = false;
+};
+
+Status check_key_is_unlisted(const TargetConfig& config, const std::string& mapped_path) {
+  for (const std::string& path : config.drive_paths) {
+    if (std::error_code error; path == mapped_path || std::filesystem::equivalent(path, mapped_path, error))
+      return make_error(ErrorCode::kBusy, "the configuration lists {} in `drives`", path);
+  }
+  return {};
+}
+
+Status check_cluster_lacks_drive(AdminSession& session, const TargetConfig& config,
+                                 const std::string& mapped_path) {
+  TWINBLOCK_RETURN_IF_ERROR(check_same_cluster(session, config));
+  const Result<pb::ClusterStatus> status = session.fetch_status();
+  if (!status.is_ok()) return status.get_status();
+  if (has_outage(*status) ||
+      std::ranges::count(status->problems(), pb::PROBLEM_CAUSE_UNKNOWN_VOLUMES, &pb::Problem::cause) > 0)
+    return {ErrorCode::kBusy,
+            "the cluster is unavailable or has unknown volumes, so its metadata may be outdated"};
+  const Result<pb::TargetStatus> target = get_target_status(*status, config.cluster.credential.identity.name);
+  if (!target.is_ok()) return target.get_status();
+  if (std::ranges::count(target->drives(), mapped_path, &pb::DriveStatus::path) == 0) return {};
+  return make_error(ErrorCode::kBusy, "the cluster has a drive at {}", mapped_path);
+}
+
+Status destroy_unused_key(const KeyOptions& options, const GlobalOptions& global) {
+  const Result<TargetConfig> config = load_target_config(options.config_path);
+  if (!config.is_ok()) return config.get_status();
+  const DriveKeys keys(*config);
+  const std::string& path = options.mapped_path;
+  if (!keys.has_key(path))
+    return make_error(ErrorCode::kNotFound,
+                      "this server has no key for {}; expected /dev/mapper/twinblock-NAME", quote_text(path));
+  if (!options.is_confirmed)
+    TWINBLOCK_RETURN_IF_ERROR(confirm_on_terminal(fmt::format("Make all data of {} unreadable?", path)));
+  TWINBLOCK_RETURN_IF_ERROR(check_key_is_unlisted(*config, path));
+  if (!options.skips_last_copy_check) {
+    const auto session = AdminSession::open(global.cluster_path);
+    const Status status =
+        session.is_ok() ? check_cluster_lacks_drive(**session, *config, path) : session.get_status();
+    if (!status.is_ok())
+      return make_error(status.get_code(), "{}; --skip-last-copy-check destroys the key regardless", status);
+  }
+  TWINBLOCK_RETURN_IF_ERROR(keys.destroy_key(path, "drive destroy-key"));
+  print_message(global, "destroyed the key of " + path);
+  return {};
+}
+
+// One drive that is absent must not keep the others locked.
+Status unlock_drives(const KeyOptions& options, const GlobalOptions& global) {
+  const Result<TargetConfig> config = load_target_config(options.config_path);
+  if (!config.is_ok()) return config.get_status();
+  int failure_count = 0;
+  for (const std::string& path : config->drive_paths) {
+    if (const Status status = DriveKeys(*config).unlock_drive(path); !status.is_ok()) {
+      fmt::print(stderr, "cannot unlock {}: {}\n", path, status);
+      ++failure_count;
+    }
+  }
+  if (failure_count > 0) return make_error(ErrorCode::kIoError, "{} drives stay locked", failure_count);
+  print_message(global, "no listed drive is locked");
+  return {};
+}
+
+const CommandRegistration kRegistration([](CommandLine& command_line) {
+  auto options = std::make_shared<KeyOptions>();
+  CLI::App& unlock = command_line.add_command(
+      "drive unlock", "Open the encrypted drives of this server's target; its unit runs this",
+      [options](const GlobalOptions& global) { return unlock_drives(*options, global); });
+  CLI::App& destruction = command_line.add_command(
+      "drive destroy-key", "Destroy the key of an encrypted drive that is not in the cluster",
+      [options](const GlobalOptions& global) { return destroy_unused_key(*options, global); });
+  for (CLI::App* command : {&unlock, &destruction}) {
+    command->add_option("--config", options->config_path, "Configuration file of the target")
+        ->type_name("FILE")
+        ->capture_default_str();
+  }
+  destruction.add_option("PATH", options->mapped_path, "/dev/mapper/twinblock-NAME")
+      ->required()
+      ->check(make_nonempty_validator());
+  destruction.add_flag("--skip-last-copy-check", options->skips_last_copy_check,
+                       "Do not ask the manager whether the drive is in the cluster");
+  add_confirmation_flag(destruction, options->is_confirmed);
+});
+
+}  // namespace
+
+Status destroy_key_of_removed_drive(AdminSession& session, const TargetConfig& config,
+                                    const pb::DriveStatus& drive, bool is_assumed_lost) {
+  const DriveKeys keys(config);
+  if (!keys.has_key(drive.path())) return {};
+  Status status = check_key_is_unlisted(config, drive.path());
+  if (status.is_ok()) status = check_cluster_lacks_drive(session, config, drive.path());
+  if (drive.has_diverged_replicas()) status = {ErrorCode::kBusy, "the drive has diverged replicas"};
+  if (is_assumed_lost) status = {ErrorCode::kBusy, "the drive was only assumed lost"};
+  if (!status.is_ok()) {
+    fmt::print(stderr, "keeping the key of {}: {}; `twinblock drive destroy-key` destroys it\n", drive.path(),
+               status);
+    return {};
+  }
+  TWINBLOCK_RETURN_IF_ERROR(keys.destroy_key(
+      drive.path(),
+      fmt::format("{} has removed drive {}", session.get_config().credential.identity.name, drive.uuid())));
+  fmt::print(stderr, "destroyed the key of {}\n", drive.path());
+  return {};
+}
+
+}  // namespace twinblock
