@@ -623,3 +623,11 @@ because a manager closes a connection after 15 s without a ping. A reset of that
   The acceptance is checked when its epoch is planned, because a replica can return after the command has started.
 - **Test:** `test_deletion_is_refused_while_the_history_in_use_has_lost_blocks` and `ManyKeptReplicasTest`.
 - **Remainder:** The deletion does not free retained segments. That costs space until their volume is deleted, and no data.
+
+## A drain was accepted one heartbeat before its drive reported damage
+
+- **Symptom:** On a loaded machine, `test_drain_keeps_a_damaged_block_that_may_be_readable_again` hung once: the drain was accepted, and then waited without end.
+- **Cause:** Inferred from the logs, where the drain came 150 ms after the damage was found. The refusal needed the drained drive's own report, but the status already listed that of the copy's destination.
+- **Fix:** A member without a report counts as the holder while another reports a block without data.
+- **Test:** `LostBlocksTest.DrainIsRefusedBeforeTheSourceReportsTheDamageThatItsMirrorHasReported`.
+- **Remainder:** A drain that itself finds the damage still waits, and the status lists the block.

@@ -80,11 +80,13 @@ bool needs_former_replica(const Group& group) {
 
 bool holds_last_damaged_copy(const Group& group, const Drive& drive) {
   const ReplicaAssignment& assignment = *group.find_assignment(drive.get_uuid());
-  return group.is_eligible(assignment) && assignment.is_running() &&
-         (has_retained_data(group, drive) ||
-          std::ranges::any_of(list_member_reports(group), [&](const pb::UnreadableBlocks* report) {
-            return report->drive_uuid() == drive.get_uuid() && lists_damaged_data(report);
-          }));
+  if (!group.is_eligible(assignment) || !assignment.is_running()) return false;
+  if (has_retained_data(group, drive)) return true;
+  const std::vector<const pb::UnreadableBlocks*> reports = list_member_reports(group);
+  const auto own_report = std::ranges::find(reports, drive.get_uuid(), &pb::UnreadableBlocks::drive_uuid);
+  if (own_report != reports.end()) return lists_damaged_data(*own_report);
+  // The destination of a copy can report such a block one heartbeat before its source does.
+  return std::ranges::any_of(reports, &pb::UnreadableBlocks::dataless_block_count);
 }
 
 uint32_t count_dataless_blocks(const Group& group, const Drive& drive) {

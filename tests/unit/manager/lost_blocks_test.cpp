@@ -132,6 +132,15 @@ TEST_F(ManyKeptReplicasTest, AcceptanceIsRefusedWhileTheRecordOmitsAKeptReplica)
   EXPECT_TRUE(wait_for_success(reply));
 }
 
+TEST_F(LostBlocksTest, DrainIsRefusedBeforeTheSourceReportsTheDamageThatItsMirrorHasReported) {
+  second->send_heartbeat(parse_message<pb::ShardHeartbeat>(fmt::format(
+      "unreadable_blocks {{ group_id: {} drive_uuid: '{}' block_count: 1 dataless_block_count: 1 }}",
+      get_group().group_id(), second->drives[0].uuid)));
+  simulation.run_for(10ms);
+  EXPECT_THAT(change_target(first->name, "DRAIN").get_status().get_message(),
+              testing::HasSubstr("may be readable again"));
+}
+
 TEST_F(LostBlocksTest, KeptVersionsReachTargetsButNoNode) {
   StubNode& node = add_node("node-1");
   first->received_versions = parse_message<pb::VersionSet>("series { key: 1 lengths: [2, 3] }");
