@@ -25,6 +25,7 @@ group. With one boolean for each predicate there would be about 9,000 replica in
 
 The simulator is deterministic, so `--coverage` prints equal counts for equal behavior. The builds before and after this change, and after the splits of
 `Replica`, `damaged_blocks.cpp`, `export_registry.cpp` and `manager.cpp`, printed the same counts for 1,200 seeds, and for 600 with `--destroy-data`.
+So did those around the later splits of `epoch_planner.cpp` and `group_reconciler.cpp`, for 1,000 and 600 seeds.
 
 Groups of three replicas have only directed cases.
 

@@ -17,7 +17,7 @@ struct DriveImage {
   uint64_t metadata_revision = 0;
   uint64_t discarded_record_count = 0;
   uint32_t history_id = 0;
-  bool has_watermark = false;
+  bool detects_interrupted_commits = false;
   std::map<BlockRange, BlockRun> runs;       // By single block. A block whose state is unknown is absent.
   std::set<BlockRange> torn_suspect_blocks;  // Their torn version hides suspect previous content.
   std::map<BlockRange, LostBlock> lost_blocks;

@@ -69,14 +69,14 @@ DamageLog::CopyState DamageLog::get_copy_state(const std::string& drive_uuid, co
   return state;
 }
 
-// Its data may be damaged, but a witness or the watermark shows that no power loss has torn it.
+// Its data may be damaged, but a witness or the log shows that no power loss has torn it.
 bool DamageLog::has_witnessed_version(const std::string& drive_uuid, const BlockRange& block) {
   const GroupId group_id = block.segment.group_id;
   const std::vector<AttachedDisk> disks = find_disks(drive_uuid);
   // No event shows the damage of a map page whose checkpoint was still being written.
   return disks.size() == 1 && get_image(*disks.front().disk).find_version(block) &&
          !was_map_corrupted(drive_uuid, block) && !has_lost_commits(group_id, drive_uuid) &&
-         (has_witness(group_id, drive_uuid) || get_image(*disks.front().disk).has_watermark);
+         (has_witness(group_id, drive_uuid) || get_image(*disks.front().disk).detects_interrupted_commits);
 }
 
 // A syncing replica may not have received `block` yet.

@@ -67,7 +67,7 @@ bool has_changed_since(const Drive& drive, const pb::HardwareId& id, uint64_t in
          is_rule_enabled(ProtocolRule::kE7);
 }
 
-bool has_left_watermark(const Drive& drive, uint64_t incarnation) {
+bool has_dropped_interrupted_commit(const Drive& drive, uint64_t incarnation) {
   const std::optional<int> index = find_start(drive.history, incarnation);
   return index && *index + 1 < drive.history.starts_size() &&
          drive.history.starts(*index + 1).has_watermark();

@@ -21,8 +21,8 @@ bool is_witnessed(const Drive& drive, uint64_t incarnation);
 bool is_confirmed(const Drive& drive, uint64_t incarnation);
 
 bool has_final_witness(const Drive& drive, uint64_t incarnation);
-// R7: the next incarnation has found a watermark, and so has dropped any interrupted commit.
-bool has_left_watermark(const Drive& drive, uint64_t incarnation);
+// R7: the next incarnation could tell an interrupted commit from a corrupted one, and so has dropped any.
+bool has_dropped_interrupted_commit(const Drive& drive, uint64_t incarnation);
 // Combines `witness` with the stored one of its incarnation.
 void store_witness(ClusterState& state, Drive& drive, const pb::CommitWitness& witness);
 

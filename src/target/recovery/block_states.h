@@ -19,7 +19,7 @@ bool proves_unacknowledged(const pb::Replica& replica, const BlockRun& state, co
 
 // The same for the replica at `index`. An unproven one may be a restored image, and counts only because a
 // power loss on all members must need no operator. No power loss explains damage on a member with a
-// proof or a watermark.
+// proof, or on one that drops interrupted commits.
 bool proves_unacknowledged(const pb::GroupRecord& group, const BlockStates& states, int index,
                            const BlockRun& damaged);
 
