@@ -35,3 +35,12 @@ open describe 1.1.0. Each boundary is argued in [boundaries.md](../decisions/bou
 | Two forced recoveries issue one epoch number | Fixed: their histories differ | `RecoveriesFromTheSameDrivesAreUnrelatedEvenWithEqualEpochs` |
 
 The unlisted loss behind a half-open relay is fixed too: `test_resend_of_qemu_behind_a_relay_replaces_no_write`.
+
+## The finds of the prototypes
+
+| Find | Tests |
+|---|---|
+| After `confirm-metadata` on a backup, a stale replica served although a node knew a later epoch. | `ConfirmationDoesNotOverrideTheEpochThatANodeKnows`, `ConfirmationDoesNotOverrideANodeThatReturnsInALaterTerm` |
+| A volume's deletion erased it on diverged drives that returned. | `DeletionInOneHistoryKeepsTheVolumeOnDivergedDrives`, `RecoveryAppliesNoDeletionToTheOtherHistory` |
+| An interrupted map repair continued on a drive that was rolled back. | `InterruptedMapRepairDoesNotContinueOnARolledBackDrive` |
+| The advised salvage lost a rebooted mirror's blocks if its successor had a damaged map page. | `ConfirmationContinuesASalvageWhoseSuccessorCannotProveTheRebootedMirror`, which failed when the tester removed the fix |

@@ -24,6 +24,8 @@
 
 ## The exit of a forked helper confirmed the writes of an NVMe host
 
+This entry describes 1.1.0. [The losses that it leaves open](../checks/losses-of-1.1.0.md) are fixed since, or are checked limits.
+
 **Found by** a tester, which is a model, on real processes.
 
 **Symptom.** A user-space host connected and forked an idle helper. After a planned restart, the host lost the reply to A, and the helper exited.
@@ -425,6 +427,8 @@ The sums expire 20 s after the export's last cancellation.
 
 ## The exit of a parent confirmed the writes of its forked child
 
+This entry describes 1.1.0. [The losses that it leaves open](../checks/losses-of-1.1.0.md) are fixed since, or are checked limits.
+
 **Found by** a tester, which is a model, on real processes.
 
 **Symptom.** A program connected and forked. The child lost the reply to A, and the parent exited. Another client read A and wrote B. The child's resend succeeded: reads returned A, B, A.
@@ -471,6 +475,8 @@ None.
 **Test.** `test_detach_is_refused_if_the_helper_cannot_check_a_mounted_device`. **Cost.** None.
 
 ## Writes of a closed NVMe queue replaced later ones
+
+This entry describes 1.1.0. [The losses that it leaves open](../checks/losses-of-1.1.0.md) are fixed since, or are checked limits.
 
 **Found by** a tester, which is a model.
 
@@ -719,6 +725,8 @@ without a manager, so this takes a crash or a loss of the managers just after th
 
 ## Linux can split a direct write inside a block
 
+This entry describes 1.1.0. [The losses that it leaves open](../checks/losses-of-1.1.0.md) are fixed since, or are checked limits.
+
 **Found by** a tester, which is a model. A direct write of 2 MiB of whole blocks, from a buffer with 512-byte alignment, showed blocks that
 mixed two writes, on all three kernel front ends.
 
@@ -907,6 +915,8 @@ F5 checks the resends.
 **Cost.** While the daemon does not read, the kernel holds a copy of the queued writes: up to 160 MiB for each device.
 
 ## An NBD server in front of an export was taken for the client
+
+This entry describes 1.1.0. [The losses that it leaves open](../checks/losses-of-1.1.0.md) are fixed since, or are checked limits.
 
 **Found by** a tester, which is a model.
 

@@ -130,6 +130,8 @@ of the same group can still dispute its epoch.
 
 ## Two forced recoveries issued the same epoch
 
+This entry describes 1.1.0. [The losses that it leaves open](../checks/losses-of-1.1.0.md) are fixed since, or are checked limits.
+
 - **Found by:** The simulator, in seed 10600193612 at 0fde1719 and e9f080de. It was not run on real processes.
 - **Symptom:** Epoch 24424 had two active records (E1). The run reported no wrong read.
 - **Cause:** After the first recovery, epochs 24421 to 24425 were issued. The second was forced without their members, and its only replica still had epoch 3.
@@ -256,6 +258,8 @@ A complete recovery or `cluster confirm-metadata` ends that.
 
 ## A manager without metadata or targets confirmed a fence and a stop
 
+This entry describes 1.1.0. [The losses that it leaves open](../checks/losses-of-1.1.0.md) are fixed since, or are checked limits.
+
 **Found by** a tester (a model), on real processes.
 
 **Symptom.** A manager started on an empty database while it reached a node but no target. `node fence` and `cluster stop` succeeded, the
@@ -279,6 +283,8 @@ cluster, in which the commands are valid, and all earlier records are lost or un
 `test_stop_fails_without_the_list_of_issued_credentials` and `test_revocation_fails_beside_blank_targets` are expected to fail.
 
 ## An HTTP deletion that was retried across a metadata recovery deleted a newer volume
+
+This entry describes 1.1.0. [The losses that it leaves open](../checks/losses-of-1.1.0.md) are fixed since, or are checked limits.
 
 **Found by** a tester, which is a model.
 
@@ -360,6 +366,8 @@ rolled-back voter of two needs an operator (M2). An original with replicas is re
 
 ## A manager with lost metadata and no target answers like a new cluster
 
+This entry describes 1.1.0. [The losses that it leaves open](../checks/losses-of-1.1.0.md) are fixed since, or are checked limits.
+
 **Found by** a tester, which is a model.
 
 **Symptom.** While no target or node is connected, the status is `ok`, volumes "do not exist", and `recover-metadata` says that the
@@ -430,6 +438,8 @@ replica returns after the forced recovery. The operator must then take out that 
 
 ## A missed target of release 1.0.0 needs a confirmation
 
+This entry describes 1.1.0. [The losses that it leaves open](../checks/losses-of-1.1.0.md) are fixed since, or are checked limits.
+
 **Symptom.** A model reported this, and a unit test with stub targets shows it. After `recover-metadata --allow-missing-targets`, a missed target of release 1.0.0 returns
 without a reboot, and its groups keep the wait `incomplete_recovery`.
 
@@ -442,6 +452,8 @@ the wait.
 **Test.** `KnownIssueOfMissedTarget`, an expected failure.
 
 ## Targets that release 1.0.0 had missed were reported as diverged
+
+This entry describes 1.1.0. [The losses that it leaves open](../checks/losses-of-1.1.0.md) are fixed since, or are checked limits.
 
 **Symptom.** A tester, which is a model, found this on real processes.
 Release 1.0.0 ran a forced recovery without two of five targets, which returned after the upgrade with the only copies of three groups.
@@ -715,6 +727,8 @@ None.
 
 ## A resent forced recovery did not name the outdated volumes
 
+This entry describes 1.1.0. [The losses that it leaves open](../checks/losses-of-1.1.0.md) are fixed since, or are checked limits.
+
 **Found by** a model that reviewed the known issues. If the reply was lost, the resend got only "this command has already recovered the metadata".
 
 **Cause.** The cluster record had the command's key, but not its result.
@@ -741,6 +755,8 @@ then erased the others so that no older term would seem current. The simulator's
 **Cost.** One page of tmpfs per drive and restart within a term.
 
 ## A heartbeat counted as the receipt of a revocation
+
+This entry describes 1.1.0. [The losses that it leaves open](../checks/losses-of-1.1.0.md) are fixed since, or are checked limits.
 
 **Found by** a tester, which is a model, on real processes. Just after the manager's packets to both mirrors were dropped, `credential revoke`
 succeeded and named no target, while the node kept writing.
@@ -807,6 +823,8 @@ revision up to 2 s later.
 **Cost.** A message of about 20 bytes to each shard for each vote.
 
 ## A second recovery deleted newer replicas
+
+This entry describes 1.1.0. [The losses that it leaves open](../checks/losses-of-1.1.0.md) are fixed since, or are checked limits.
 
 **Symptom.** A tester, which is a model, found this on real processes.
 Release 1.0.0 ran a forced recovery on the former replicas of a group. After the upgrade the two current ones returned, with groups that proved the
@@ -1019,6 +1037,8 @@ Trusting nodes' terms, with which any node could depose the leader.
 One more term after a recovery, and long term numbers.
 
 ## A salvage lost a whole group because a node knew an unused epoch
+
+This entry describes 1.1.0. [The losses that it leaves open](../checks/losses-of-1.1.0.md) are fixed since, or are checked limits.
 
 - **Found by:** The simulator, in seeds 9400048310, 10000076431 and 9500027620 (`--destroy-data`) at b494ea7d. It was not run on real processes.
 - **Symptom:** The manager published an epoch, the metadata was lost before a replica stored that activation, and one replica was destroyed. After

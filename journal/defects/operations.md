@@ -299,6 +299,8 @@ That at first also hid a dead drive with a foreign one at its path (`test_dead_d
 
 ## A replacement whose copy was blocked never got back the writes that its restart dropped
 
+This entry describes 1.1.0. [The losses that it leaves open](../checks/losses-of-1.1.0.md) are fixed since, or are checked limits.
+
 **Found by** a tester, which is a model.
 
 **Symptom.** A replacement received all writes, but its rebuild did not fit. It crashed just after an acknowledged write, and restarted. When its mirror was destroyed 20 s later,

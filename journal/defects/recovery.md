@@ -688,6 +688,8 @@ One more repair round for such a write while its group has a `syncing` replica.
 
 ## Successive restarts made a transient fault in the last commit final
 
+This entry describes 1.1.0. [The losses that it leaves open](../checks/losses-of-1.1.0.md) are fixed since, or are checked limits.
+
 - **Found by:** A model, in an earlier review of [that fault](recovery.md#a-read-fault-that-outlasted-a-start-destroyed-the-last-commits-blocks). A unit test on two targets showed it; it was not run on real processes.
 - **Symptom:** A block was torn on both mirrors. Each then restarted beside the other, and the block stayed unreadable after the fault had ended.
 - **Cause:** A rejoin drops the torn versions (E5). The copy listed the same version again, but without the address of this drive's data.
@@ -712,6 +714,8 @@ One more repair round for such a write while its group has a `syncing` replica.
   That limit is checked before each load, so rejoins that start together can each reach it.
 
 ## The rejoin of a full mirror drops the last intact copy of a block
+
+This entry describes 1.1.0. [The losses that it leaves open](../checks/losses-of-1.1.0.md) are fixed since, or are checked limits.
 
 **Found by** a tester, which is a model, on real processes.
 
@@ -816,6 +820,8 @@ A newer volume record on a restarted target now proves that too, whatever the re
 Any write by another program ends the term. A backup does not.
 
 ## A salvage returned old data after the last activation was rolled back
+
+This entry describes 1.1.0. [The losses that it leaves open](../checks/losses-of-1.1.0.md) are fixed since, or are checked limits.
 
 - **Found by:** The simulator, in seed 10700061293 (`--destroy-data`) at 0fde1719. It also fails at b494ea7d. It was not run on real processes.
 - **Symptom:** After a forced metadata recovery and a salvage, a read returned a block from before five acknowledged writes and discards.
@@ -928,6 +934,8 @@ first resets the delay between such reads, and restores its torn blocks that are
 - **Cost:** A host that died silently needs `--assume-lost` too. A target that vanishes while no manager leads counts as crashed.
 
 ## A salvage lost a resent write that a rejoining replica had
+
+This entry describes 1.1.0. [The losses that it leaves open](../checks/losses-of-1.1.0.md) are fixed since, or are checked limits.
 
 - **Found by:** The simulator, with the seeds 1204630 and 1303456 (`--destroy-data`). fc7b6f1 then excused it in the oracle.
 - **Symptom:** The last complete copy was destroyed just after a write from an earlier epoch had reached a rejoining replica. The salvage

@@ -192,6 +192,8 @@ half of its size, so the backlog was partly refilled.
 
 ## A paused target kept using a drive that had been formatted
 
+This entry describes 1.1.0. [The losses that it leaves open](../checks/losses-of-1.1.0.md) are fixed since, or are checked limits.
+
 **Found by** a model, by reading, and shown on real processes.
 
 **Symptom.** `drive format --force` [misses a paused owner](target.md#drive-format---force-formatted-a-drive-that-another-target-had-open) behind another path. When the owner continued, it wrote to the new
@@ -364,6 +366,8 @@ now makes that request, and refuses the drive if it cannot. The owner delays its
 Writes wait for the first failed read, so a very slow failure makes the drive hung once. While both slots stay unreadable, the drive is hung.
 
 ## A write followed a stalled renewal of the drive's lease
+
+This entry describes 1.1.0. [The losses that it leaves open](../checks/losses-of-1.1.0.md) are fixed since, or are checked limits.
 
 **Found by** a model, by reading, and shown on the simulated environment.
 
