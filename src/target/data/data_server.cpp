@@ -5,6 +5,7 @@
 #include "protocol/control_channel.h"
 #include "protocol/manager_connection.h"
 #include "target/data/data_connection.h"
+#include "target/data/write_batch.h"
 
 namespace twinblock {
 
@@ -21,6 +22,7 @@ DataServer::DataServer(ShardContext& shard, const std::vector<std::unique_ptr<Ta
     : shard_(shard),
       drives_(drives),
       admitted_memory_(drives.size()),
+      write_batch_(std::make_unique<WriteBatch>()),
       closed_request_times_(kClosedConnectionCount),
       connection_cleanup_([this] { destroy_finished_connections(); }) {
   add_drives();

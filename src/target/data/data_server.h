@@ -17,6 +17,7 @@
 namespace twinblock {
 
 class DataConnection;
+class WriteBatch;
 
 class DataServer {
  public:
@@ -39,6 +40,7 @@ class DataServer {
   size_t get_drive_count() const { return drives_.size(); }
   AdmittedMemory& get_admitted_memory() { return admitted_memory_; }
   size_t sum_healthy_drive_bytes(const AdmittedMemory& memory) const;
+  WriteBatch& get_write_batch() { return *write_batch_; }
   ConnectionBudget& get_reply_budget() { return reply_budget_; }
   void count_refusal(ErrorCode code) { ++refusal_counts_[code]; }
   void schedule_busy_notices();
@@ -54,6 +56,7 @@ class DataServer {
   const std::vector<std::unique_ptr<TargetDrive>>& drives_;
   std::set<uint64_t> revoked_serials_;
   AdmittedMemory admitted_memory_;
+  std::unique_ptr<WriteBatch> write_batch_;
   Callback notice_callback_{[this] { send_busy_notices(); }};
   Timer notice_timer_{notice_callback_};
   ConnectionBudget reply_budget_{shard_.environment};

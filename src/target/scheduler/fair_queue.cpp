@@ -21,9 +21,10 @@ size_t get_cost_bytes(size_t size_bytes) { return get_request_price(size_bytes);
 
 }  // namespace
 
-FairQueue::Slot::Slot(FairQueue& queue, size_t size_bytes)
+FairQueue::Slot::Slot(FairQueue& queue, size_t size_bytes, size_t request_count)
     : queue_(queue),
-      cost_bytes_(should_inject_fault("target_full_window") ? kMaxWindowBytes : get_cost_bytes(size_bytes)),
+      cost_bytes_(should_inject_fault("target_full_window") ? kMaxWindowBytes
+                                                            : request_count * get_cost_bytes(size_bytes)),
       running_bytes_(queue.running_bytes_ += cost_bytes_) {}
 
 FairQueue::Slot::~Slot() {

@@ -17,7 +17,7 @@ class FairQueue {
   // The part of the window that a running request occupies.
   class Slot {
    public:
-    Slot(FairQueue& queue, size_t size_bytes);
+    Slot(FairQueue& queue, size_t size_bytes, size_t request_count = 1);
     Slot(const Slot&) = delete;
     Slot& operator=(const Slot&) = delete;
     ~Slot();
