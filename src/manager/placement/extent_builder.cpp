@@ -286,10 +286,11 @@ std::optional<pb::VolumeExtent> build_extent(ClusterState& state, const PoolCapa
                                              const pb::VolumeRecord& volume, uint64_t size_bytes) {
   const uint64_t unit_count = divide_rounding_up(size_bytes, kStripeUnitBytes);
   const uint64_t width = get_stripe_width(state, volume);
-  // A multiple of the width gives each stripe position the same load.
-  const uint64_t column_count = std::min(
-      divide_rounding_up(divide_rounding_up(size_bytes, capacity.get_group_limit_bytes()), width) * width,
-      unit_count);
+  uint64_t column_count = std::max(divide_rounding_up(size_bytes, capacity.get_group_limit_bytes()), width);
+  // A multiple of the width gives each stripe position the same load. It also adds groups, and a large
+  // discard takes space in each, so it is not the default.
+  if (volume.stripe_width() != 0) column_count = divide_rounding_up(column_count, width) * width;
+  column_count = std::min(column_count, unit_count);
   if (column_count > kMaxColumnCount) return std::nullopt;
   // The columns of a stripe position can leave the last free space on too few targets.
   for (const bool keeps_width : {true, false}) {

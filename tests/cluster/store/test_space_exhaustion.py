@@ -5,7 +5,6 @@ import functools
 import subprocess
 
 import nbd
-import pytest
 
 from drive_support import link_blank_drive, move_to_small_file_system
 from frontend_support import connect_nbd, run_program
@@ -27,19 +26,13 @@ from recovery_support import (
 GIB = 1 << 30
 
 
-@pytest.mark.parametrize(
-    "options", [{"groups_per_volume": 19}, pytest.param({}, marks=known_issue("the default is 24 groups"))]
-)
-def test_discard_of_an_empty_thin_volume_fits(start_cluster, options):
+def test_discard_of_an_empty_thin_volume_fits(start_cluster):
     # Each discard leaves one extent in each group. With 19 groups, those take 84% of the capacity.
-    cluster = start_cluster(targets=2, drive_size="32M", overcommit=1_000_000, **options)
+    cluster = start_cluster(targets=2, drive_size="32M", overcommit=1_000_000)
     handle = connect_nbd(cluster.serve(cluster.create_volume("thin", "16T")).get_uri())
     offsets = range(0, handle.get_size(), 2 * GIB)
     for offset in offsets:
-        error_number = get_error_number(functools.partial(handle.trim, 2 * GIB, offset))
-        assert not error_number or error_number == errno.ENOSPC
-        with expect_defect():
-            assert not error_number
+        handle.trim(2 * GIB, offset)
 
 
 def test_full_drive_accepts_more_concurrent_overwrites_than_its_version_reserve(start_cluster):
