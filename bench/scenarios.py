@@ -10,7 +10,7 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
-from frontends import compare_frontends
+from frontends import compare_frontends, compare_writes_beside_bulk_io
 from local_cluster import (
     Json,
     LocalCluster,
@@ -270,6 +270,12 @@ def measure_frontends(settings: Settings) -> Json:
         return compare_frontends(cluster, settings.seconds)
 
 
+def measure_interference(settings: Settings) -> Json:
+    """B17: p99 of a node's 4 KiB writes beside its own 1 MiB IO, through each front end."""
+    with start_allocated_cluster(settings, SMALL_CLUSTER) as cluster:
+        return compare_writes_beside_bulk_io(cluster, settings.seconds)
+
+
 SCENARIOS: dict[str, Callable[[Settings], Json]] = {
     "B1": measure_efficiency,
     "B2": measure_latency,
@@ -284,6 +290,7 @@ SCENARIOS: dict[str, Callable[[Settings], Json]] = {
     "B10": measure_nbd,
     "B11": measure_sequential,
     "B12": measure_idle,
+    "B17": measure_interference,
     "curve": measure_latency_curve,
     "B4-floor": measure_deployment_floor,
     "encryption": measure_encryption,
