@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "base/ids.h"
-#include "io/synchronization.h"
+#include "client/io/ranked_semaphore.h"
 
 namespace twinblock {
 
@@ -23,8 +23,11 @@ class ChunkWindow {
   explicit ChunkWindow(Environment& environment)
       : environment_(environment), common_units_(environment, kSize) {}
 
+  // Requests that advance in turn could all time out, so each draws a rank, and the lowest one goes first.
+  uint64_t draw_rank() { return ++last_rank_; }
   // Yields null at the deadline.
-  Task<std::unique_ptr<Slot>> acquire_slot(GroupId group_id, uint64_t unit_count, TimePoint deadline);
+  Task<std::unique_ptr<Slot>> acquire_slot(GroupId group_id, uint64_t unit_count, TimePoint deadline,
+                                           uint64_t rank);
   // Call when a chunk of the group has ended without a timeout.
   void record_progress(GroupId group_id) { groups_.at(group_id).tick_count = 0; }
   // Call every PauseClock::kTickInterval.
@@ -36,13 +39,14 @@ class ChunkWindow {
 
     bool is_stalled() const { return tick_count >= 2; }
 
-    Semaphore units;
+    RankedSemaphore units;
     IntrusiveList<Slot> slots;
     uint64_t tick_count = 0;  // With chunks in flight, since the last progress.
   };
 
   Environment& environment_;
-  Semaphore common_units_;
+  RankedSemaphore common_units_;
+  uint64_t last_rank_ = 0;
   std::map<GroupId, GroupWindow> groups_;
 };
 

@@ -6,7 +6,7 @@
 namespace twinblock {
 namespace {
 
-class KnownIssueOfLargeBacklog : public ClientTest {
+class LargeBacklogTest : public ClientTest {
  protected:
   static constexpr size_t kRequestBytes = 8 << 20;
 
@@ -25,15 +25,15 @@ class KnownIssueOfLargeBacklog : public ClientTest {
   }
 };
 
-TEST_F(KnownIssueOfLargeBacklog, RequestsThatFitIntoTheTimeoutSucceed) {
+TEST_F(LargeBacklogTest, RequestsThatFitIntoTheTimeoutSucceed) {
   Client& client = attach(pb::ATTACHMENT_MODE_EXCLUSIVE);
   ASSERT_EQ(write_bytes(client, 0, make_bytes(1, kRequestBytes)), ErrorCode::kOk);
   // The network is the limit. A slow drive would report an overload, after which requests wait in order (T8).
   fabric_.options.delay = 10ms;
   fabric_.options.window_bytes = 32 << 10;
   ASSERT_EQ(count_successful_reads(client, 2), 2);
-  const size_t success_count = count_successful_reads(client, 24);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(success_count, 2), "success_count");
+  EXPECT_GE(count_successful_reads(client, 24), 2);
+  EXPECT_EQ(wait_for(statuses_.front()), ErrorCode::kOk);
 }
 
 using KnownIssueOfLargeDiscards = ClientTest;
