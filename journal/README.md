@@ -17,6 +17,7 @@ One file for each design decision, with its options, figures and failed attempts
 - [The cost of a change in the control plane](decisions/control-plane-cost.md)
 - [Paced checkpoints and deferred extents](decisions/deferred-extents.md)
 - [Latency at the deployment's shape](decisions/deployment-latency.md)
+- [The tail of B4, and the last bottleneck of B3](decisions/deployment-tail.md)
 - [Data goes straight to a free slot](decisions/direct-slots.md)
 - [Drives that returned after a forced recovery and a salvage replaced newer writes](decisions/diverged-groups.md)
 - [Cancelling IO on a hung drive](decisions/drive-cancellation.md)
@@ -42,6 +43,7 @@ One file for each design decision, with its options, figures and failed attempts
 - [IO submission](decisions/io-submission.md)
 - [IO timeouts beyond 10 s](decisions/io-timeout.md)
 - [Large reads](decisions/large-reads.md)
+- [The order of large requests](decisions/large-request-order.md)
 - [Manager state and leader failover](decisions/leader-failover.md)
 - [Extending the library's API](decisions/library-api.md)
 - [Fork and exit in the library](decisions/library-lifetime.md)

@@ -40,3 +40,5 @@ that are 77 to 84% provisioned instead of 79 to 80%, and a modelled rebuild of 3
 - Keeping the width left the last free space on too few targets, and 5 GiB no longer fitted on four 4 GiB drives. An extent that fails is now placed again without it.
 - An affinity's targets were read only from existing volumes, so its first volume took 16 or more.
 - The limit on copies per target sent an affinity's replacements to three further targets. Its own targets are now exempt.
+- The group count was rounded up to a multiple of the width, also of the default one. A discard leaves an extent in each group, so 24 groups instead of 19 made the discards of
+  a very thin volume fail with "no space". Only a width that the user sets rounds the count now.
