@@ -6,6 +6,7 @@ Why Twinblock is as it is. Unlike the manual, an entry describes the code of its
 
 One file for each design decision, with its options, figures and failed attempts.
 
+- [16 KiB pages are not promised to be atomic](decisions/atomic-pages.md)
 - [Block locks under contention](decisions/block-locks.md)
 - [Per-block versions in place of locks and dirty bits](decisions/block-versions.md)
 - [Which wrong answers no implementation can avoid](decisions/boundaries.md)

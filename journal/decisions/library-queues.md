@@ -35,7 +35,7 @@ a load average of 45, so the four threads and the targets had no cores of their 
 
 A second series, at a load average of 29, gave 2.2x for writes (110,000-132,000 against 231,000-379,000) and 3.8x for reads (150,000-179,000 against
 570,000-621,000). One pair of write runs at a load average of 17 gave 147,000 and 482,000, or 3.3x. In that run the mutexes and the shared lists took about 12% of the
-client's time with four queues, and 5% with one. Lists per queue would be the next step.
+client's time with four queues, and 5% with one. Lists per queue would be the next step. At a load average of 60, writes gave 2.2x.
 
 ## What the simulator found
 
