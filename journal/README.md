@@ -46,6 +46,7 @@ One file for each design decision, with its options, figures and failed attempts
 - [Large reads](decisions/large-reads.md)
 - [The order of large requests](decisions/large-request-order.md)
 - [Manager state and leader failover](decisions/leader-failover.md)
+- [Digests come from the map's leaves](decisions/leaf-digests.md)
 - [Extending the library's API](decisions/library-api.md)
 - [Fork and exit in the library](decisions/library-lifetime.md)
 - [The library on patterns other than the main job](decisions/library-patterns.md)

@@ -8,6 +8,7 @@
 #include "heap_usage.h"
 #include "store/metric_values.h"
 #include "target/modelled_nvme_drive.h"
+#include "target/recovery/range_digest.h"
 #include "virtual_time.h"
 
 namespace twinblock {
@@ -52,6 +53,7 @@ class ScaleBenchmark {
     co_await run_closed_loop(8, options_.aging_pass_count, 1);
     co_await measure_phase("open_loop", run_open_loop(pass_count));
     co_await measure_restarts();
+    co_await measure_digest_scans();
     co_await measure_phase("depth_1", run_closed_loop(1, pass_count, 1));
     co_await measure_phase("depth_32", run_closed_loop(32, pass_count, 1));
     co_await measure_phase("depth_128", run_closed_loop(128, pass_count, 1));
@@ -169,6 +171,30 @@ class ScaleBenchmark {
     }
     fmt::print("\nmemory: heap_mib={:.1f} stored_gib={:.1f}\n", max_heap_bytes / (1 << 20),
                static_cast<double>(versions_.size() * kBlockSize) / (1 << 30));
+  }
+
+  Task<> scan_digests(uint32_t& next_index) {
+    const auto skip_pause = [](size_t /*run_count*/) -> Task<Status> { co_return Status(); };
+    while (next_index < kSegmentCount) {
+      const BlockRange range = locate_blocks(next_index++ * segment_block_count_, kMaxSegmentBlockCount);
+      check_status(
+          (co_await compute_digests(*store_, range, kMaxSegmentBlockCount / 16, skip_pause)).get_status());
+    }
+  }
+
+  // In the merge after a restart, a replica scans once for itself and once for its mirror.
+  Task<> measure_digest_scans() {
+    const TimePoint start = environment_.get_time();
+    const Duration busy_time = environment_.get_busy_time();
+    for (int scan_index = 0; scan_index < 2; ++scan_index) {
+      TaskScope tasks(environment_);
+      uint32_t next_index = 0;
+      for (int count = 0; count < 16; ++count) tasks.spawn(scan_digests(next_index));
+      co_await tasks.wait_for_all();
+    }
+    fmt::print("digests: seconds_projected_to_4_tb={:.1f} cpu_seconds={:.1f}\n",
+               to_seconds(environment_.get_time() - start) * scale_,
+               to_seconds(environment_.get_busy_time() - busy_time) * scale_);
   }
 
   Task<> verify_versions() {

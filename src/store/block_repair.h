@@ -9,6 +9,7 @@
 #include "base/status.h"
 #include "io/task.h"
 #include "protocol/block_run.h"
+#include "store/run_hash.h"
 
 namespace twinblock {
 
@@ -39,6 +40,12 @@ using TailPolicy = std::function<TailAction(const SegmentId& segment)>;
 // Awaited for each read of a background scan.
 using ReadPacer = std::function<Task<>(size_t size_bytes)>;
 
+// R2: describes a prefix of a range.
+struct PageSummary {
+  uint32_t block_count = 0;
+  std::optional<RangeDigest> digest{};  // Empty if the runs of these blocks have to be read.
+};
+
 class BlockRepair {
  public:
   virtual ~BlockRepair() = default;
@@ -47,6 +54,9 @@ class BlockRepair {
   // data. It bypasses the host's cache, and also verifies the cached map pages that start in the prefix.
   virtual Task<Status> read_from_medium(BlockRange range, uint32_t max_data_block_count,
                                         RunBuffer& result) = 0;
+  // Several times faster than hashing the result of read(), for the whole map pages with which `range`
+  // starts.
+  virtual Task<Result<PageSummary>> summarize_pages(BlockRange range) = 0;
   // The blocks after `previous` that have failed their checksum on this drive, in ascending order.
   virtual std::vector<BlockRange> list_damaged_blocks(BlockRange previous, size_t max_count) = 0;
   // Whether `run` is damaged, but this drive still has its data, which a later read may find intact.

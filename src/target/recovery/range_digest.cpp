@@ -27,19 +27,41 @@ void DigestBuilder::add_runs(RunSpan runs) {
   }
 }
 
+void DigestBuilder::add_digest(uint32_t first_block, const RangeDigest& digest) {
+  RangeDigest& sum = digests_.at((first_block - first_block_) / part_block_count_);
+  sum.hash += digest.hash;
+  sum.data_block_count += digest.data_block_count;
+  sum.run_count += digest.run_count;
+}
+
 Task<Result<std::vector<RangeDigest>>> compute_digests(BlockStore& store, BlockRange range,
                                                        uint32_t part_block_count,
                                                        std::function<Task<Status>(size_t)> pause) {
   DigestBuilder builder(range, part_block_count);
-  while (true) {
-    RunBuffer metadata;
-    TWINBLOCK_CO_RETURN_IF_ERROR(co_await store.read(range, ReadMode::kMetadata, metadata));
-    builder.add_runs(to_span(metadata.runs));
-    range.first_block += metadata.covered_block_count;
-    range.block_count -= metadata.covered_block_count;
-    if (range.block_count == 0) co_return builder.get_digests();
-    TWINBLOCK_CO_RETURN_IF_ERROR(co_await pause(metadata.runs.size()));
+  const uint32_t first_block = range.first_block;
+  for (size_t run_count = 0; range.block_count > 0;) {
+    if (run_count >= kMaxRunCount / 2)
+      TWINBLOCK_CO_RETURN_IF_ERROR(co_await pause(std::exchange(run_count, 0)));
+    BlockRange window = range;
+    window.block_count =
+        std::min(range.block_count, part_block_count - (range.first_block - first_block) % part_block_count);
+    const Result<PageSummary> summary = co_await store.summarize_pages(window);
+    if (!summary.is_ok()) co_return summary.get_status();
+    window.block_count = summary->block_count;
+    if (summary->digest) {
+      builder.add_digest(window.first_block, *summary->digest);
+      run_count += summary->digest->run_count;
+    } else {
+      RunBuffer metadata;
+      TWINBLOCK_CO_RETURN_IF_ERROR(co_await store.read(window, ReadMode::kMetadata, metadata));
+      builder.add_runs(to_span(metadata.runs));
+      window.block_count = metadata.covered_block_count;
+      run_count += metadata.runs.size();
+    }
+    range.first_block += window.block_count;
+    range.block_count -= window.block_count;
   }
+  co_return builder.get_digests();
 }
 
 }  // namespace twinblock

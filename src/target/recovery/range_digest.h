@@ -15,14 +15,6 @@
 
 namespace twinblock {
 
-// The reply data of kDigest is an array of these. Only `hash` is canonical; the counts steer the comparison.
-struct RangeDigest {
-  uint64_t hash = 0;  // 0 for a range that was never written.
-  uint32_t data_block_count = 0;
-  uint32_t run_count = 0;
-};
-static_assert(sizeof(RangeDigest) == 16);
-
 // Accumulates the digests of the consecutive parts of `part_block_count` blocks of a range.
 class DigestBuilder {
  public:
@@ -30,6 +22,8 @@ class DigestBuilder {
 
   // Precondition: the runs are inside the range.
   void add_runs(RunSpan runs);
+  // Precondition: it is of a range that starts at `first_block`, and lies in one part.
+  void add_digest(uint32_t first_block, const RangeDigest& digest);
   const std::vector<RangeDigest>& get_digests() const { return digests_; }
 
  private:
@@ -38,7 +32,7 @@ class DigestBuilder {
   std::vector<RangeDigest> digests_;
 };
 
-// Scans the metadata of `range`. Between store reads it awaits `pause` with the number of runs just read; an
+// Scans the metadata of `range`. Between slices it awaits `pause` with the number of runs of the last; an
 // error from `pause` ends the scan.
 Task<Result<std::vector<RangeDigest>>> compute_digests(BlockStore& store, BlockRange range,
                                                        uint32_t part_block_count,
