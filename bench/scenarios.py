@@ -11,6 +11,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 from frontends import compare_frontends, compare_writes_beside_bulk_io
+from full_drives import measure_full_size_peak, measure_restart
 from local_cluster import (
     Json,
     LocalCluster,
@@ -290,6 +291,8 @@ SCENARIOS: dict[str, Callable[[Settings], Json]] = {
     "B10": measure_nbd,
     "B11": measure_sequential,
     "B12": measure_idle,
+    "B13": measure_full_size_peak,
+    "B16": measure_restart,
     "B17": measure_interference,
     "curve": measure_latency_curve,
     "B4-floor": measure_deployment_floor,

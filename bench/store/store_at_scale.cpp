@@ -26,6 +26,8 @@ struct Options {
   double aging_pass_count = 1;
   double measured_pass_count = 0.2;
   double writes_per_second = 10'000;
+  bool has_single_unit_records = false;
+  bool has_ordered_commits = false;
 };
 
 double to_seconds(Duration duration) { return duration / 1.0s; }
@@ -159,15 +161,17 @@ class ScaleBenchmark {
   // The tails differ in length. The store's memory is what its destruction frees.
   Task<> measure_restarts() {
     double max_heap_bytes = 0;
-    fmt::print("restart: seconds_projected_to_4_tb=");
+    fmt::print("restart: seconds_and_cpu_seconds_projected_to_4_tb=");
     for (int index = 0; index < 5; ++index) {
       co_await run_open_loop(0.011 + index * 0.0013);
       const double heap_bytes = get_heap_bytes();
       store_.reset();
       max_heap_bytes = std::max(max_heap_bytes, heap_bytes - get_heap_bytes());
       const TimePoint start = environment_.get_time();
+      const Duration busy_time = environment_.get_busy_time();
       co_await reopen_store();
-      fmt::print("{:.1f} ", to_seconds(environment_.get_time() - start) * scale_);
+      fmt::print("{:.1f},{:.1f} ", to_seconds(environment_.get_time() - start) * scale_,
+                 to_seconds(environment_.get_busy_time() - busy_time) * scale_);
     }
     fmt::print("\nmemory: heap_mib={:.1f} stored_gib={:.1f}\n", max_heap_bytes / (1 << 20),
                static_cast<double>(versions_.size() * kBlockSize) / (1 << 30));
@@ -215,7 +219,9 @@ class ScaleBenchmark {
   const double scale_ = kFullDriveBytes / static_cast<double>(options_.drive_size_bytes);
   const StoreOptions store_options_{
       .cache_size_bytes = std::max<uint64_t>(std::llround(kFullCacheBytes / scale_), 256 << 10),
-      .write_unit_bytes = options_.write_unit_bytes};
+      .write_unit_bytes = options_.write_unit_bytes,
+      .has_single_unit_records = options_.has_single_unit_records,
+      .has_ordered_commits = options_.has_ordered_commits};
   const uint64_t segment_block_count_ = options_.drive_size_bytes / kBlockSize * options_.fill_percent / 100 /
                                         kSegmentCount / kLargeWriteBlockCount * kLargeWriteBlockCount;
   const std::vector<std::byte> zeros_{size_t{kLargeWriteBlockCount} * kBlockSize};
@@ -249,6 +255,8 @@ int main(int argument_count, char** arguments) {
       ->check(CLI::PositiveNumber);
   app.add_option("--rate", options.writes_per_second, "Writes per second of the open loop")
       ->check(CLI::PositiveNumber);
+  app.add_flag("--single-unit-records", options.has_single_unit_records);
+  app.add_flag("--ordered-commits", options.has_ordered_commits);
   CLI11_PARSE(app, argument_count, arguments);
 
   twinblock::VirtualTimeEnvironment environment;

@@ -126,6 +126,8 @@ Result<TargetConfig> load_target_config(const std::string& path) {
   reader.read_boolean("model_nvme_timing", config.model_nvme_timing);
   reader.read_size("log_size", config.log_size_bytes);
   reader.read_size("cache_size", config.cache_size_bytes);
+  reader.read_boolean("single_unit_records", config.has_single_unit_records);
+  reader.read_boolean("ordered_commits", config.has_ordered_commits);
   reader.read_integer("scrub_period_seconds", config.scrub_period_seconds, 1, kMaxScrubPeriodSeconds);
   reader.read_integer("max_recovery_mib_per_second", config.max_recovery_mib_per_second, 1, 1 << 16);
   TWINBLOCK_RETURN_IF_ERROR(reader.finish());

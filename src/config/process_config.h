@@ -56,6 +56,8 @@ struct TargetConfig {
   bool model_nvme_timing = false;
   uint64_t log_size_bytes = 0;
   uint64_t cache_size_bytes = 0;
+  bool has_single_unit_records = false;  // For these two, see StoreOptions.
+  bool has_ordered_commits = false;
   uint32_t scrub_period_seconds = 7 * 24 * 3600;
   uint32_t max_recovery_mib_per_second = 4096;  // Per drive.
 };

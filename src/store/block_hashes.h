@@ -17,10 +17,17 @@ constexpr uint64_t count_hash_entries(uint64_t data_block_count) {
   return divide_rounding_up(data_block_count, kHashesPerEntry);
 }
 
+using SectorHashes = std::array<uint32_t, kSectorsPerBlock>;
+
 uint32_t compute_block_hash(ByteSpan block);
+SectorHashes compute_sector_hashes(ByteSpan block);
 bool is_block_intact(ByteSpan block, const HashedEntry& extent);
 bool is_hash_entry(const LogEntry& entry);
 void append_hash_entries(std::span<const uint32_t> hashes, std::vector<LogEntry>& entries);
+// One such entry for each data block of a record has the previous hashes of its sectors. See
+// previous_hashes.h.
+LogEntry make_previous_hash_entry(const SectorHashes& hashes);
+std::vector<SectorHashes> list_previous_hashes(std::span<const LogEntry> entries);
 // The extents with data that `entries` write, in order. The record of an earlier release has no hashes.
 std::vector<HashedEntry> list_data_extents(std::span<const LogEntry> entries);
 

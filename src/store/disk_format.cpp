@@ -21,6 +21,7 @@ bool has_valid_fields(const Superblock& superblock) {
   const Geometry& geometry = superblock.geometry;
   return is_power_of_two_between(geometry.zone_size_bytes, kMinZoneSize, kMaxZoneSize) &&
          is_power_of_two_between(geometry.write_unit_bytes, kSectorSize, kBlockSize) &&
+         (geometry.has_single_unit_records == 0 || geometry.write_unit_bytes == kBlockSize) &&
          geometry.get_zone_offset(geometry.zone_count) <= kMaxDriveSize &&
          geometry.is_valid_zone(geometry.log_zone_count) && superblock.log_start.is_valid(geometry) &&
          superblock.drive_uuid.back() == 0 && superblock.cluster_id.back() == 0;

@@ -1,5 +1,6 @@
 #include "store/log_reader.h"
 
+#include "base/simulation_hooks.h"
 #include "store/record_data.h"
 
 namespace twinblock::store {
@@ -25,11 +26,17 @@ class LogReader {
     LogEnd end{.position = superblock_.log_start};
     std::optional<LogRecord> last;
     LogPosition last_position;
+    bool is_last_record_required = false;
+    const auto apply_last_record = [&] {
+      is_last_record_required = last->is_from_successor;
+      end.unrepeated_entries = last->is_single_unit ? last->entries : std::vector<LogEntry>();
+      return apply(*last);
+    };
     while (true) {
       auto record = co_await read_next_record(end);
       if (!record.is_ok()) co_return record.get_status();
       if (!record->has_value()) break;
-      if (last) TWINBLOCK_CO_RETURN_IF_ERROR(apply(*last));
+      if (last) TWINBLOCK_CO_RETURN_IF_ERROR(apply_last_record());
       last = std::move(*record);
       end.has_degraded_record |= last->is_degraded || (last->header.has_copy == 0 && !last->is_summary);
       last_position = std::exchange(end.position, get_position_after(*last));
@@ -44,7 +51,12 @@ class LogReader {
       const RecordData data = co_await read_record_data(drive_, superblock_.geometry, last->entries);
       if (data.damaged_blocks != SlotBitmap{}) {
         TWINBLOCK_CO_RETURN_IF_ERROR(reader.get_large_area_error());
-        if (reader.is_commit_incomplete(last->header.record_sequence)) {
+        // A successor starts only after this commit is complete. And dropping a record erases it, with what
+        // may be the only copy of its predecessor.
+        const bool is_interrupted = data.has_unwritten_sector && !end.has_unknown_tail &&
+                                    !reader.has_found_partial_record() && !is_last_record_required;
+        if (is_interrupted) mark_coverage("store_interrupted_data");
+        if (is_interrupted || reader.is_commit_incomplete(last->header.record_sequence)) {
           end.position = last_position;
           co_return end;
         }
@@ -57,7 +69,7 @@ class LogReader {
       TWINBLOCK_CO_RETURN_IF_ERROR(co_await rewrite_intact_blocks(drive_, data));
       TWINBLOCK_CO_RETURN_IF_ERROR(co_await reader.rewrite_entries(*last));
     }
-    TWINBLOCK_CO_RETURN_IF_ERROR(apply(*last));
+    TWINBLOCK_CO_RETURN_IF_ERROR(apply_last_record());
     co_return end;
   }
 
@@ -84,7 +96,7 @@ class LogReader {
       auto record = co_await reader.read_record(end.position);
       if (!record.is_ok() || record->has_value()) co_return record;
       Result<bool> has_unknown_tail = co_await reader.inspect_log_end(end.position);
-      if (superblock_.format_version == kFormatVersion && &reader == legacy_reader_.get()) {
+      if (superblock_.has_sector_log() && &reader == legacy_reader_.get()) {
         has_unknown_tail =
             make_error(ErrorCode::kDataLoss,
                        "drive {}: log record {} is damaged, and precedes the conversion of the format",

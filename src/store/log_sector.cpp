@@ -46,8 +46,8 @@ void LogSectorCodec::encode_stamps(uint64_t offset_bytes, size_t size_bytes, Buf
 void LogSectorCodec::encode_record(uint64_t offset_bytes, LogSectorHeader header,
                                    std::span<const LogEntry> entries, Buffer& bytes) const {
   header.entry_count = entries.size();
-  assign_zeros(bytes, get_record_size(geometry_, entries.size(), header.has_copy != 0));
-  const uint64_t copy_size = get_copy_size(geometry_, entries.size());
+  assign_zeros(bytes, get_record_size(geometry_, header));
+  const uint64_t copy_size = bytes.size() / (header.has_copy != 0 ? 2 : 1);
   uint64_t salt = header.salt;
   for (uint64_t copy_offset = 0; copy_offset < bytes.size();
        copy_offset += copy_size, salt = get_copy_salt(salt)) {

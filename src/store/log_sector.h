@@ -1,6 +1,9 @@
 // The log consists of sectors that each have a sequence and a checksum. A zone gets such sectors, its stamps,
 // before the log reaches it. So a sector that a power loss has left unwritten is intact and older, and a
 // damaged one is neither.
+//
+// Each copy of a record normally has its own write units. In a single-unit record they share one, and the
+// next record, which follows in the same zone, repeats its entries.
 #pragma once
 
 #include "store/disk_format.h"
@@ -14,7 +17,9 @@ struct LogSectorHeader {
   uint64_t salt = 0;  // Tells the first copy, the second and a summary apart. 0 in stamps and padding.
   uint64_t record_sequence = 0;  // 0 in a stamp.
   uint64_t commit_sequence = 0;  // Counts only the records that change more than the settled flag.
-  uint32_t entry_count = 0;
+  uint16_t entry_count = 0;
+  uint8_t repeated_entry_count = 0;  // The last entries are those of the single-unit record before it.
+  uint8_t is_single_unit = 0;
   uint16_t index = 0;  // In its copy.
   uint8_t has_copy = 0;
   uint8_t ends_zone = 0;
@@ -22,6 +27,8 @@ struct LogSectorHeader {
 static_assert(sizeof(LogSectorHeader) == 40);
 
 constexpr uint32_t kLogSectorPayloadSize = kSectorSize - sizeof(LogSectorHeader);
+constexpr uint32_t kMaxSingleUnitEntryCount = kSectorsPerBlock / 2 * kLogSectorPayloadSize / sizeof(LogEntry);
+static_assert(kMaxZoneSize / sizeof(LogEntry) <= UINT16_MAX);
 
 constexpr uint64_t count_payload_sectors(uint64_t entry_count) {
   return std::max<uint64_t>(divide_rounding_up(entry_count * sizeof(LogEntry), kLogSectorPayloadSize), 1);
@@ -33,6 +40,11 @@ constexpr uint64_t get_copy_size(const Geometry& geometry, uint64_t entry_count)
 
 constexpr uint64_t get_record_size(const Geometry& geometry, uint64_t entry_count, bool has_copy = true) {
   return (has_copy ? 2 : 1) * get_copy_size(geometry, entry_count);
+}
+
+constexpr uint64_t get_record_size(const Geometry& geometry, const LogSectorHeader& header) {
+  return header.is_single_unit != 0 ? kBlockSize
+                                    : get_record_size(geometry, header.entry_count, header.has_copy != 0);
 }
 
 // The offset on the drive of the record at `position`. It starts the next zone if not even an empty record

@@ -8,15 +8,24 @@ Task<RecordData> read_record_data(Drive& drive, const Geometry& geometry, std::s
   RecordData data{list_data_extents(entries)};
   data.extents.resize(std::min<size_t>(data.extents.size(), kMaxSlotsPerZone));
   data.blocks.resize(data.extents.size() * kBlockSize);
+  const std::vector<SectorHashes> previous_hashes = list_previous_hashes(entries);
+  const auto is_changed = [](uint32_t previous, uint32_t current) {
+    return previous == 0 || previous != current;
+  };
   for (size_t index = 0; index < data.extents.size(); ++index) {
     const HashedEntry& extent = data.extents[index];
     const MutableByteSpan block = MutableByteSpan(data.blocks).subspan(index * kBlockSize, kBlockSize);
     bool is_intact = false;
+    bool is_readable = false;
     for (uint32_t count = 0; count <= kMaxRereadCount && !is_intact && extent.is_valid(geometry); ++count) {
       const Status status = co_await drive.read_uncached(get_offset_bytes(extent.get_sector()), block);
-      is_intact = status.is_ok() && is_block_intact(block, extent);
+      is_readable = status.is_ok();
+      is_intact = is_readable && is_block_intact(block, extent);
     }
     if (!is_intact) set_slot(data.damaged_blocks, index);
+    if (!is_intact && is_readable && index < previous_hashes.size())
+      data.has_unwritten_sector |=
+          !std::ranges::equal(previous_hashes[index], compute_sector_hashes(block), is_changed);
   }
   co_return data;
 }

@@ -12,7 +12,8 @@ constexpr uint32_t kMaxRereadCount = 4;
 struct RecordData {
   std::vector<HashedEntry> extents;
   Buffer blocks;
-  SlotBitmap damaged_blocks{};  // By the index in `extents`.
+  SlotBitmap damaged_blocks{};        // By the index in `extents`.
+  bool has_unwritten_sector = false;  // It still has its previous hash.
 };
 
 Task<RecordData> read_record_data(Drive& drive, const Geometry& geometry, std::span<const LogEntry> entries);

@@ -15,8 +15,11 @@ struct LogRecord {
   uint32_t size_bytes = 0;   // With the rest of its zone, if it ends that.
   bool is_summary = false;   // Stands for all records of its zone.
   bool is_degraded = false;  // One of the two copies of its header and entries is damaged.
+  bool is_single_unit = false;
+  bool is_from_successor = false;  // Only the repetition of its entries is intact.
   std::vector<LogEntry> entries;
-  SlotBitmap torn_blocks{};  // See TornRecord.
+  std::vector<LogEntry> repeated_entries;  // Of its predecessor.
+  SlotBitmap torn_blocks{};                // See TornRecord.
 };
 
 class RecordReader {
@@ -29,8 +32,9 @@ class RecordReader {
   virtual Task<Result<std::optional<LogRecord>>> read_record(LogPosition position) = 0;
   // For such a record: whether it may have become durable. Fails if a later one is intact.
   virtual Task<Result<bool>> inspect_log_end(LogPosition position) = 0;
-  // These two follow inspect_log_end(). Damaged data of a record for which the second is true is a torn
+  // These three follow inspect_log_end(). Damaged data of a record for which the last is true is a torn
   // write.
+  virtual bool has_found_partial_record() const { return false; }
   virtual bool detects_interrupted_commits() const { return true; }
   virtual bool is_commit_incomplete(uint64_t /*record_sequence*/) const { return false; }
   // They may be readable from a cache without being durable. Writing the same bytes cannot tear them.

@@ -1,5 +1,5 @@
-// T3, R7: a record is written after its data and its predecessor are durable. So a power loss can only leave
-// some sectors of the last record unwritten, and everything else is damage.
+// T3, R7: a record is written after its predecessor is durable with its data. So a power loss can only leave
+// some sectors of the last commit unwritten, and everything else is damage.
 #include "base/simulation_hooks.h"
 #include "store/log_sector.h"
 #include "store/record_reader.h"
@@ -17,11 +17,8 @@ class SectorRecordReader final : public RecordReader {
       if (std::optional<LogRecord> summary = co_await read_summary(position)) co_return std::move(summary);
     }
     TWINBLOCK_CO_RETURN_IF_ERROR(co_await load_zone(zone));
-    std::optional<LogRecord> record;
-    if (const std::optional<LogSectorHeader> header = find_header(offset_bytes, position.record_sequence)) {
-      record = decode_record(*header, superblock_.salt, geometry_.get_zone_offset(zone) + offset_bytes,
-                             ByteSpan(zone_bytes_).subspan(offset_bytes));
-    }
+    std::optional<LogRecord> record = decode_loaded_record(offset_bytes, position.record_sequence);
+    if (!record && geometry_.has_single_unit_records != 0) record = decode_repetition(offset_bytes, position);
     if (record && record->is_degraded) mark_coverage("store_record_copy");
     co_return std::move(record);
   }
@@ -31,9 +28,10 @@ class SectorRecordReader final : public RecordReader {
     TWINBLOCK_CO_RETURN_IF_ERROR(co_await load_zone(zone));
     TWINBLOCK_CO_RETURN_IF_ERROR(check_no_later_sector(position.record_sequence));
     const std::optional<LogSectorHeader> header = find_header(offset_bytes, position.record_sequence);
-    const uint64_t size_bytes = header
-                                    ? get_record_size(geometry_, header->entry_count, header->has_copy != 0)
-                                    : get_record_size(geometry_, 0);
+    has_found_partial_record_ = header.has_value();
+    // A stamp proves nothing beyond the smallest record.
+    const LogSectorHeader smallest{.is_single_unit = geometry_.has_single_unit_records != 0, .has_copy = 1};
+    const uint64_t size_bytes = get_record_size(geometry_, header.value_or(smallest));
     const bool is_unwritten = has_older_sector(offset_bytes, size_bytes, position.record_sequence);
     if (header && is_unwritten) mark_coverage("store_interrupted_record");
     // Even a damaged sector may name the zone of the successors.
@@ -47,17 +45,23 @@ class SectorRecordReader final : public RecordReader {
     co_return !is_unwritten || (header && !is_rule_enabled(ProtocolRule::kR7Watermark));
   }
 
+  bool has_found_partial_record() const override { return has_found_partial_record_; }
+
   Task<Status> rewrite_entries(const LogRecord& record) override {
     const uint64_t offset_bytes = geometry_.get_zone_offset(record.zone) + record.offset_bytes;
+    std::vector<LogEntry> entries = record.entries;
+    std::ranges::copy(record.repeated_entries, std::back_inserter(entries));
     Buffer bytes;
     codec_.encode_record(offset_bytes,
                          {.next_zone = record.header.next_zone,
                           .salt = superblock_.salt,
                           .record_sequence = record.header.record_sequence,
                           .commit_sequence = record.header.commit_sequence,
+                          .repeated_entry_count = static_cast<uint8_t>(record.repeated_entries.size()),
+                          .is_single_unit = record.is_single_unit,
                           .has_copy = record.header.has_copy != 0,
                           .ends_zone = record.offset_bytes + record.size_bytes == geometry_.zone_size_bytes},
-                         record.entries, bytes);
+                         entries, bytes);
     co_return co_await drive_.write_durably(offset_bytes, bytes);
   }
 
@@ -83,6 +87,31 @@ class SectorRecordReader final : public RecordReader {
     return std::nullopt;
   }
 
+  std::optional<LogRecord> decode_loaded_record(uint32_t offset_bytes, uint64_t record_sequence) const {
+    const std::optional<LogSectorHeader> header = find_header(offset_bytes, record_sequence);
+    if (!header) return std::nullopt;
+    return decode_record(*header, superblock_.salt, geometry_.get_zone_offset(loaded_zone_) + offset_bytes,
+                         ByteSpan(zone_bytes_).subspan(offset_bytes));
+  }
+
+  // Takes the single-unit record at `position` from its successor. Such a record always counts as a commit.
+  std::optional<LogRecord> decode_repetition(uint32_t offset_bytes, const LogPosition& position) const {
+    std::optional<LogRecord> successor =
+        decode_loaded_record(offset_bytes + kBlockSize, position.record_sequence + 1);
+    if (!successor || successor->repeated_entries.empty()) return std::nullopt;
+    return LogRecord{.header = {.next_zone = successor->header.next_zone,
+                                .record_sequence = position.record_sequence,
+                                .commit_sequence = position.commit_sequence + 1,
+                                .has_copy = 1},
+                     .zone = loaded_zone_,
+                     .offset_bytes = offset_bytes,
+                     .size_bytes = kBlockSize,
+                     .is_degraded = true,
+                     .is_single_unit = true,
+                     .is_from_successor = true,
+                     .entries = std::move(successor->repeated_entries)};
+  }
+
   bool has_older_sector(uint64_t offset_bytes, uint64_t size_bytes, uint64_t record_sequence) const {
     const uint64_t end_bytes = std::min<uint64_t>(offset_bytes + size_bytes, geometry_.zone_size_bytes);
     for (; offset_bytes < end_bytes; offset_bytes += kSectorSize) {
@@ -104,15 +133,20 @@ class SectorRecordReader final : public RecordReader {
   // `bytes` start with the record, at `offset_bytes` of the drive, and end with its zone.
   std::optional<LogRecord> decode_record(const LogSectorHeader& header, uint64_t salt, uint64_t offset_bytes,
                                          ByteSpan bytes) const {
-    const uint64_t size_bytes = get_record_size(geometry_, header.entry_count, header.has_copy != 0);
-    if (size_bytes > bytes.size() || !geometry_.is_valid_zone(header.next_zone)) return std::nullopt;
+    const uint64_t size_bytes = get_record_size(geometry_, header);
+    if (size_bytes > bytes.size() || !geometry_.is_valid_zone(header.next_zone) ||
+        header.repeated_entry_count > header.entry_count ||
+        (header.is_single_unit != 0 &&
+         (geometry_.has_single_unit_records == 0 || header.entry_count > kMaxSingleUnitEntryCount)))
+      return std::nullopt;
     LogRecord record{.header = {.next_zone = header.next_zone,
                                 .record_sequence = header.record_sequence,
                                 .commit_sequence = header.commit_sequence,
                                 .has_copy = header.has_copy != 0},
                      .zone = geometry_.get_zone(get_sector_at(offset_bytes)),
                      .offset_bytes = static_cast<uint32_t>(offset_bytes % geometry_.zone_size_bytes),
-                     .size_bytes = static_cast<uint32_t>(header.ends_zone != 0 ? bytes.size() : size_bytes)};
+                     .size_bytes = static_cast<uint32_t>(header.ends_zone != 0 ? bytes.size() : size_bytes),
+                     .is_single_unit = header.is_single_unit != 0};
     record.entries.resize(header.entry_count);
     const auto is_intact = [&](uint64_t start, uint64_t expected_salt) {
       const std::optional<LogSectorHeader> sector =
@@ -132,6 +166,8 @@ class SectorRecordReader final : public RecordReader {
                         payload.begin());
       payload = payload.subspan(part_size);
     }
+    record.repeated_entries.assign(record.entries.end() - header.repeated_entry_count, record.entries.end());
+    record.entries.resize(header.entry_count - header.repeated_entry_count);
     return record;
   }
 
@@ -142,6 +178,7 @@ class SectorRecordReader final : public RecordReader {
   }
 
   const LogSectorCodec codec_{superblock_};
+  bool has_found_partial_record_ = false;
 };
 
 }  // namespace

@@ -61,7 +61,7 @@ class SpaceManager {
   bool is_backing_due(bool is_growing) const;
   int64_t count_excess_zones() const;
   Task<> discard_excess_zones();
-  bool should_zero_new_zones() const;
+  bool should_initialize_new_zones() const;
 
   StoreState& state_;
   Checkpointer checkpointer_;

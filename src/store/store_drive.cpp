@@ -34,13 +34,10 @@ std::optional<TimePoint> StoreDrive::get_oldest_io_start() const {
 
 Task<Buffer> StoreDrive::read_blocks(SectorList sectors, CachePolicy policy) {
   const auto batch = std::make_shared<ReadBatch>(environment_, sectors.size() * kBlockSize);
-  for (size_t first = 0, end = 1; first < sectors.size(); first = end++) {
-    while (end < sectors.size() &&
-           to_integer(sectors[end]) == to_integer(sectors[end - 1]) + kSectorsPerBlock) {
-      ++end;
-    }
+  for (size_t first = 0, count = 0; first < sectors.size(); first += count) {
+    count = count_adjacent_slots({&sectors[first], sectors.size() - first});
     ++batch->outstanding_count;
-    const auto data = MutableByteSpan(batch->data).subspan(first * kBlockSize, (end - first) * kBlockSize);
+    const auto data = MutableByteSpan(batch->data).subspan(first * kBlockSize, count * kBlockSize);
     reads_.spawn(read_into_batch(batch, sectors[first], data, policy));
   }
   if (batch->outstanding_count > 0) co_await batch->completion.wait();

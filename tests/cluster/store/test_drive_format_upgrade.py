@@ -30,7 +30,7 @@ def test_drive_converts_and_its_release_then_refuses_it(stopped_cluster, release
     assert read_format_versions(cluster) <= {1, 2}
 
     restart_processes(cluster, TWINBLOCK, *cluster.list_process_ids())
-    wait_until(lambda: read_format_versions(cluster) == {3}, "format version 3")
+    wait_until(lambda: read_format_versions(cluster) == {4}, "format version 4")
     cluster.wait_until_healthy()
     check_volume(cluster, "old", 8 * MIB)
     cluster.verify_volume("old")
@@ -39,6 +39,6 @@ def test_drive_converts_and_its_release_then_refuses_it(stopped_cluster, release
     content = cluster.get_drive_path(TARGET).read_bytes()
     install_binary(cluster, previous_binary_path)
     cluster.start(only=TARGET)
-    wait_until(lambda: "disk format version 3 is not supported" in cluster.read_log(TARGET), "the refusal")
+    wait_until(lambda: "disk format version 4 is not supported" in cluster.read_log(TARGET), "the refusal")
     is_unchanged = cluster.get_drive_path(TARGET).read_bytes() == content
     assert is_unchanged

@@ -73,8 +73,9 @@ class FormatConversionTest : public testing::TestWithParam<std::string_view>, pu
 using LaterFormatConversionTest = FormatConversionTest;
 
 INSTANTIATE_TEST_SUITE_P(Releases, FormatConversionTest,
-                         testing::Values("1.0.0", "7ba0b0d", "1.1.0", "1.2.0"));
-INSTANTIATE_TEST_SUITE_P(Releases, LaterFormatConversionTest, testing::Values("7ba0b0d", "1.1.0", "1.2.0"));
+                         testing::Values("1.0.0", "7ba0b0d", "1.1.0", "1.2.0", "version-4"));
+INSTANTIATE_TEST_SUITE_P(Releases, LaterFormatConversionTest,
+                         testing::Values("7ba0b0d", "1.1.0", "1.2.0", "version-4"));
 
 TEST_P(FormatConversionTest, KeepsTheCheckpointAndTheLogTail) {
   load_image(*this, GetParam(), "checkpoint");
@@ -92,6 +93,17 @@ TEST(StoredImage, Version3KeepsVersionListsAndReceivedVersions) {
   EXPECT_EQ(harness.list_versions(5), (std::vector<uint64_t>{23, 22, 21, 10}));
   for (const uint64_t token : {21, 22, 23})
     EXPECT_TRUE(harness.store->get_received_versions(kSegment.group_id).contains({token, 2}));
+}
+
+TEST(StoredImage, Version4DropsAnInterruptedCommitAndRepeatsASingleUnitRecord) {
+  StoreHarness harness(store::kMinDriveSize);
+  load_image(harness, "version-4", "small_commits");
+  const std::vector<uint64_t> offsets = harness.find_headers(0, 10'000);
+  ASSERT_EQ(offsets.size(), 4U);
+  harness.disk->write_bytes(offsets.front(), std::array<std::byte, kBlockSize>{});
+  ASSERT_TRUE(harness.open().is_ok());
+  EXPECT_TRUE(harness.has_block(0, 10'000) && harness.has_block(1, 10'000) && harness.has_block(2, 2000));
+  EXPECT_EQ(harness.store->get_statistics().discarded_record_count, 0U);
 }
 
 TEST_P(LaterFormatConversionTest, KeepsATornBlock) {
