@@ -22,15 +22,15 @@ void ReceivedVersions::clear_versions(GroupId group_id) {
   sets_.erase(entry);
 }
 
-ReceivedVersions::EncodedSets ReceivedVersions::encode_sets() const {
+ReceivedVersions::SetList ReceivedVersions::copy_checkpoint_sets() const {
   const uint64_t max_count = checkpoint_limit_bytes_ / kMaxIntervalBytes;
-  EncodedSets encoded;
+  SetList copies;
+  copies.reserve(sets_.size());
   for (auto [group_id, versions] : sets_) {
     if (interval_count_ > max_count) versions.keep_recent_intervals(max_count / sets_.size());
-    if (versions.get_interval_count() > 0)
-      encoded.emplace_back(group_id, versions.encode().SerializeAsString());
+    if (versions.get_interval_count() > 0) copies.emplace_back(group_id, std::move(versions));
   }
-  return encoded;
+  return copies;
 }
 
 bool ReceivedVersions::restore_set(GroupId group_id, std::string_view encoded) {

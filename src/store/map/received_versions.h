@@ -14,7 +14,7 @@ namespace twinblock::store {
 
 class ReceivedVersions {
  public:
-  using EncodedSets = std::vector<std::pair<GroupId, std::string>>;
+  using SetList = std::vector<std::pair<GroupId, VersionSet>>;
 
   bool has_versions(GroupId group_id) const { return sets_.contains(group_id); }
   VersionSet get_versions(GroupId group_id) const;
@@ -27,7 +27,7 @@ class ReceivedVersions {
   uint64_t get_checkpoint_bytes() const {
     return std::min(interval_count_ * kMaxIntervalBytes, checkpoint_limit_bytes_);
   }
-  EncodedSets encode_sets() const;
+  SetList copy_checkpoint_sets() const;
   // Returns false if `encoded` is invalid.
   bool restore_set(GroupId group_id, std::string_view encoded);
 
