@@ -106,6 +106,16 @@ TEST(StoredImage, Version4DropsAnInterruptedCommitAndRepeatsASingleUnitRecord) {
   EXPECT_EQ(harness.store->get_statistics().discarded_record_count, 0U);
 }
 
+TEST(StoredImage, Version4KeepsAnInterruptedCommitWithTheOnlyCopyOfItsPredecessor) {
+  StoreHarness harness(store::kMinDriveSize);
+  load_image(harness, "version-4", "small_commits");
+  harness.disk->write_bytes(harness.find_headers(1, 10'000).front(), std::array<std::byte, kBlockSize>{});
+  for (int count = 0; count < 2; ++count) {
+    harness.restart();
+    EXPECT_TRUE(harness.has_block(1, 10'000) && harness.read(2).runs.at(0).has_flag(kRunTorn));
+  }
+}
+
 TEST_P(LaterFormatConversionTest, KeepsATornBlock) {
   load_image(*this, GetParam(), "torn_block");
   EXPECT_EQ(read_superblock().format_version == store::kTornBlocksFormatVersion,

@@ -82,6 +82,34 @@ TEST(UnorderedCommit, WritesOverZerosAreOrdered) {
   EXPECT_EQ(harness.get_metric("unordered_commits_total"), 0);
 }
 
+// A third of the slots have zeros, and the content of the others is not durable when the store opens.
+TEST(UnorderedCommit, PowerLossTearsNoBlockWhateverTheSlotsHeld) {
+  StoreHarness harness(4 << 20);
+  harness.stop();
+  const uint64_t zone_size_bytes = harness.read_superblock().geometry.zone_size_bytes;
+  const Buffer content = make_block(1000, 1);
+  std::vector<DriveWrite> writes;
+  for (uint64_t offset_bytes = 3 * zone_size_bytes; offset_bytes < 4 << 20; offset_bytes += kBlockSize) {
+    if (offset_bytes / kBlockSize % 3 != 0) writes.push_back({offset_bytes, content});
+  }
+  ASSERT_TRUE(harness.simulation.run_task(harness.disk->open(harness.process)->write(writes)).is_ok());
+  ASSERT_TRUE(harness.open().is_ok());
+  std::vector<std::shared_ptr<sim::Disk>> images;
+  harness.disk->write_observer = [&] { images.push_back(harness.disk->clone()); };
+  for (uint64_t version = 2; version < 60; ++version) {
+    harness.write({0, 2, version});
+    harness.simulation.run_for(1ms);
+  }
+  ASSERT_GT(harness.get_metric("unordered_commits_total"), 5);
+  for (size_t index = 0; index < 8 * images.size(); ++index) {
+    harness.stop();
+    harness.disk = images[index / 8]->clone();
+    harness.disk->lose_power(sim::Disk::PowerLoss::kRandomPages);
+    ASSERT_TRUE(harness.open().is_ok());
+    ASSERT_TRUE(std::ranges::all_of(harness.read(0, 2).runs, &BlockRun::has_data)) << index;
+  }
+}
+
 class SingleUnitRecordTest : public testing::Test, public StoreHarness {
  public:
   SingleUnitRecordTest() : StoreHarness(256 << 20, {.has_single_unit_records = true}, kBlockSize) {
