@@ -20,7 +20,7 @@ class UnorderedCommitTest : public testing::Test, public StoreHarness {
  public:
   UnorderedCommitTest() : StoreHarness(4 << 20) {
     fill_disk_and_format(*this, 4 << 20);
-    write({0, 1, 1});
+    for (uint32_t block = 0; block < 8; ++block) write({block, 1, 1});
     simulation.run_for(5ms);
     previous_disk = disk->clone();
     write({0, 1, 2});
@@ -43,7 +43,7 @@ TEST_F(UnorderedCommitTest, OneUnwrittenSectorDropsTheCommit) {
   for (int count = 0; count < 2; ++count) {
     restart();
     EXPECT_TRUE(has_block(0, 1));
-    EXPECT_EQ(store->get_statistics().commit_sequence, 1U);
+    EXPECT_EQ(store->get_statistics().commit_sequence, 8U);
     EXPECT_EQ(store->get_statistics().discarded_record_count, 0U);
   }
 }
