@@ -58,6 +58,7 @@ One file for each design decision, with its options, figures and failed attempts
 - [Proved ancestry, and an explicit bootstrap](decisions/metadata-ancestry.md)
 - [Keeping old metadata from leading](decisions/metadata-quorum.md)
 - [Nodes that recover without an administrator](decisions/node-recovery.md)
+- [A small commit can take one round trip](decisions/one-round-trip.md)
 - [Local processes, remote restarts and the HTTP API](decisions/operations-interfaces.md)
 - [One status for every interface](decisions/operator-status.md)
 - [Overload](decisions/overload.md)
@@ -84,6 +85,7 @@ One file for each design decision, with its options, figures and failed attempts
 - [Checking the recovery invariants in the simulator](decisions/simulated-invariants.md)
 - [A simulator oracle without exemptions](decisions/simulator-oracle.md)
 - [Cluster simulator](decisions/simulator.md)
+- [Records of one write unit are an option](decisions/single-unit-records.md)
 - [An optional wait after a site reboot](decisions/site-reboot-confirmation.md)
 - [Slow requests](decisions/slow-requests.md)
 - [Slow targets and partial partitions](decisions/slow-targets.md)
