@@ -9,8 +9,9 @@ from main_job import FULL_SIZE_CLUSTER, FULL_SIZE_DATA_GIB
 
 PEAK_LOAD = "--clients 8 --queue-depth 32 --volumes 32"
 # One shard with two drives, as each of the five shards of the deployment has.
-RESTART_CLUSTER = "--targets 2 --drives 2 --shards 1 --overcommit 4 --model-nvme-timing"
-RESTART_DRIVE_SIZES_GIB = (1, 4, 16)
+RESTART_CLUSTER = "--targets 2 --drives 2 --shards 1 --drive-size 1G --overcommit 4 --model-nvme-timing"
+# The drives are 80% full.
+RESTART_LOAD = "--clients 2 --volumes 16 --volume-size 102M --distribution uniform --rate 5000"
 
 
 def measure_full_size_peak(settings: Settings) -> Json:
@@ -26,7 +27,9 @@ def measure_full_size_peak(settings: Settings) -> Json:
     return select_figures(small, "small", names) | select_figures(full, "full", names) | ratio
 
 
-def measure_restart_stall(settings: Settings, drive_size_gib: int) -> float:
+def measure_restart(settings: Settings) -> Json:
+    """The fixed part of B16: the longest stall when all targets are killed and started again."""
+
     def restart_targets() -> None:
         time.sleep(1)
         for pid in cluster.get_target_pids():
@@ -35,17 +38,6 @@ def measure_restart_stall(settings: Settings, drive_size_gib: int) -> float:
             time.sleep(0.005)
         cluster.start()
 
-    # The cache is to the drive as 64 MiB are to 4 TB, but at least 256 KiB. The drives are 80% full.
-    flags = f"{RESTART_CLUSTER} --drive-size {drive_size_gib}G --cache-size 256K"
-    load = f"--volumes 16 --volume-size {drive_size_gib * 102}M --distribution uniform --rate 20000"
-    with start_allocated_cluster(settings, flags) as cluster:
-        report = cluster.run_bench(f"{load} --warmup 4 --seconds 5", restart_targets)
-    return float(report["longest_stall_ms"])
-
-
-def measure_restart(settings: Settings) -> Json:
-    """B16: the longest stall when all targets are killed and started again, for three drive sizes."""
-    return {
-        f"drive_{size_gib}_gib.stall_ms": measure_restart_stall(settings, size_gib)
-        for size_gib in RESTART_DRIVE_SIZES_GIB
-    }
+    with start_allocated_cluster(settings, RESTART_CLUSTER) as cluster:
+        report = cluster.run_bench(f"{RESTART_LOAD} --warmup 4 --seconds 5", restart_targets)
+    return select_figures(report, "restart", "longest_stall_ms")
