@@ -44,3 +44,16 @@ Damaged blocks no longer hold log zones, so overwrites on a full drive with many
 ## Formatting
 
 Formatting a sparse 4 TB file on tmpfs took 8 minutes, because the discard punched it in steps of 16 KiB. A step now extends to the next data.
+
+## Aged drives, measured again
+
+The 0.6 times format 2 above predates the sector log and deferred extents. Alternating with release 1.1.0 on a busy virtual disk, 512 MiB drives, 80% full:
+
+| Thousand IOPS | 1.1.0 | Current |
+|---|---|---|
+| `store_bench`, depth 32 | 33, 35 | 40, 33 |
+| `store_bench`, depth 128 | 43, 45 | 55, 43 |
+| `bench/store/measure-disk`, aged | 25, 21, 22, 19 | 35, 30, 34, 23 |
+
+fio got 72,000 to 80,000 scattered 4 KiB writes per second from that disk. 35,000 mirrored writes are 70,000 blocks, so the disk is the limit, and nothing was changed.
+Twice the rate of 1.1.0 needs longer runs of holes, which only evacuation provides, at the cost shown above.

@@ -9,15 +9,17 @@ An ordered commit waits for the drive twice. Writing data and record together ma
 
 | | Ordered | Unordered |
 |---|---|---|
-| `store_at_scale` at 10,000 writes/s: p50; p99, µs | ORDERED_LATENCY | 29 to 30; 81 to 90 |
-| The same: CPU per write, µs | ORDERED_CPU | 7.8 to 8.5 |
+| `store_at_scale` at 10,000 writes/s: p50; p99, µs | 44 to 45; 106 to 131 | 29 to 30; 81 to 90 |
+| The same: CPU per write, µs | 5.6 to 7.5 | 7.8 to 8.5 |
 | Disk, two targets, depth 1: p50, µs | 238 (234 to 295) | 205 (180 to 344) |
 | The same at depth 4 | 311 (287 to 369) | 279 (242 to 385) |
 
 The disk rows are five alternating runs on a busy machine, where `mirror_floor` had 127 µs. That disk has a volatile cache and no FUA, so each of the two
 writes still needs its own flush. One flush for both was not tried.
 
-DEFAULT_CHOICE
+**Ordered commits stay the default.** B5 and the single store favour unordered ones, but B4 is limited by the shards' CPU time, and they add about 2 µs per write
+and the system calls of a read. B4 on modelled NVMe was not measured, because no idle machine was free. A fifth of it on a saturated machine had a p99 of 28 ms to 1.6 s with either setting,
+and was worse unordered in all three pairs. On tmpfs nothing changes. An idle B4 on modelled NVMe should decide again.
 
 ## What the first patch had missed
 
