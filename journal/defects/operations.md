@@ -623,7 +623,7 @@ because a manager closes a connection after 15 s without a ping. A reset of that
 - **Cause:** The first left the check to a sentence in the manual. The second reads only the replicas of the group record, which has five.
 - **Fix:** Both refuse. Without an override, simulator seed 1074 could not delete after a total loss, so `--accept-data-loss` is one.
   The acceptance is checked when its epoch is planned, because a replica can return after the command has started.
-- **Test:** `test_deletion_is_refused_while_the_history_in_use_has_lost_blocks` and `ManyKeptReplicasTest`.
+- **Test:** `DivergedGroupTest.DeletionIsRefused*` and `ManyKeptReplicasTest`.
 - **Remainder:** The deletion does not free retained segments. That costs space until their volume is deleted, and no data.
 
 ## A drain was accepted one heartbeat before its drive reported damage

@@ -333,7 +333,8 @@ class ForkedGroup final : public Extension {
       return std::ranges::any_of(diverged_.copies, std::bind_front(&ForkedGroup::has_copy, this));
     };
     for (int attempt = 0; attempt < kMaxAttemptCount && has_any_copy(); ++attempt) {
-      std::ignore = run_command(request);
+      if (run_command(request).get_message().find("--accept-data-loss") != std::string::npos)
+        request.mutable_delete_diverged_replicas()->set_accept_data_loss(true);
       simulation_.run_for(2s);
     }
     const Status status =

@@ -267,7 +267,8 @@ constexpr Command kCommands[] = {
     {.command = Request::kDeleteDivergedReplicas,
      .check = require_majority,
      .execute = [](Call call) -> ReplyTask {
-       return delete_diverged_replicas(call.leader.state, call.leader.outbox);
+       return delete_diverged_replicas(call.leader.state, call.leader.outbox,
+                                       call.request.delete_diverged_replicas().accept_data_loss());
      }},
     {.command = Request::kFenceNode,
      .deduplication = Deduplication::kResumable,

@@ -9,7 +9,9 @@
 
 #include "manager/status/damage_status.h"
 #include "manager/status/status_service.h"
+#include "protocol/fence_timeout.h"
 #include "protocol/retention.h"
+#include "protocol/sector_size.h"
 
 namespace twinblock::manager {
 namespace {
@@ -62,6 +64,18 @@ bool count_match(const auto& query, pb::AdminReply& reply) {
   return index >= query.offset() && (query.limit() == 0 || index - query.offset() < query.limit());
 }
 
+pb::VolumeSettings get_volume_settings(const pb::VolumeRecord& record) {
+  pb::VolumeSettings settings;
+  settings.set_stripe_width(record.stripe_width());
+  settings.set_affinity(record.affinity());
+  *settings.mutable_allowed_nodes() = record.allowed_nodes();
+  settings.set_sector_size_bytes(decode_sector_size(record.sector_size_bytes()));
+  settings.set_iops_limit(record.iops_limit());
+  settings.set_bytes_per_second_limit(record.bytes_per_second_limit());
+  settings.set_fence_timeout_seconds(get_fence_timeout(record) / 1s);
+  return settings;
+}
+
 }  // namespace
 
 std::optional<pb::Load> Inventory::find_volume_load(const Volume& volume) const {
@@ -108,6 +122,7 @@ pb::AdminReply Inventory::list_volumes(const pb::VolumeQuery& query,
   for (const Volume* volume : candidates) {
     if (!matches_query(*volume, query) || !count_match(query, reply)) continue;
     pb::VolumeSummary& summary = *reply.add_volumes() = summarize_volume(*volume);
+    if (query.settings()) *summary.mutable_settings() = get_volume_settings(volume->get_record());
     if (parse_health(summary.health()) == Health::kDegraded && unreadable_ids.contains(volume->get_id()))
       summary.set_health(get_health_name(Health::kUnavailable));
   }
