@@ -90,7 +90,7 @@ Result<NodeConfig> load_node_config(const std::string& path, const std::string& 
   if (!cluster.is_ok()) return cluster.get_status();
   NodeConfig config{node_name, std::move(*cluster)};
   const PeerIdentity& identity = config.cluster.credential.identity;
-  if (node_name.empty()) config.node_name = identity.role == Role::kClient ? identity.name : get_host_name();
+  if (node_name.empty()) config.node_name = is_node_role(identity.role) ? identity.name : get_host_name();
   TWINBLOCK_RETURN_IF_ERROR(validate_name("node", config.node_name));
 
   const auto authority_path = std::filesystem::path(config.cluster.local_directory) / kAuthorityFileName;

@@ -20,13 +20,16 @@ Status authorize_admin_request(const PeerIdentity& peer, const pb::AdminRequest&
   const bool is_own_stop = peer.role == Role::kTarget && change.target_name() == peer.name &&
                            change.action() == pb::TARGET_ACTION_PREPARE_STOP &&
                            change.deferral_seconds() == 0 && change.additional_target_names().empty();
+  const bool may_query = is_operator_role(peer.role) || peer.role == Role::kManager;
+  const bool is_provisioning =
+      peer.role == Role::kProvisioner && (request.has_create_volume() || request.has_update_volume());
   return check_permission(
-      peer.role == Role::kAdministrator || is_own_stop || (peer.role == Role::kManager && is_query(request)),
+      peer.role == Role::kAdministrator || is_own_stop || is_provisioning || (may_query && is_query(request)),
       peer, "administer the cluster");
 }
 
 Status authorize_message(const PeerIdentity& peer, const pb::ControlMessage& message) {
-  const bool is_node = peer.role == Role::kClient || peer.role == Role::kAdministrator;
+  const bool is_node = is_node_role(peer.role) || peer.role == Role::kAdministrator;
   switch (message.body_case()) {
     case pb::ControlMessage::kHello:
     case pb::ControlMessage::kPing:
@@ -41,9 +44,14 @@ Status authorize_message(const PeerIdentity& peer, const pb::ControlMessage& mes
       return check_permission(is_node && (peer.role == Role::kAdministrator || name == peer.name), peer,
                               fmt::format("act as node {}", quote_text(name.substr(0, 256))));
     }
+    case pb::ControlMessage::kAttachRequest:
+      // A read-only attachment conflicts with none, so it preempts nothing, and it changes no reservation.
+      if (peer.role == Role::kReader)
+        return check_permission(message.attach_request().mode() == pb::ATTACHMENT_MODE_READ_ONLY, peer,
+                                "attach in another mode than read-only");
+      [[fallthrough]];
     case pb::ControlMessage::kNodeReport:
     case pb::ControlMessage::kActivityReport:
-    case pb::ControlMessage::kAttachRequest:
     case pb::ControlMessage::kDetachRequest:
     case pb::ControlMessage::kReservationRequest:
     case pb::ControlMessage::kAttachmentQuery:

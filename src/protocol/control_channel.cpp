@@ -14,8 +14,8 @@ constexpr size_t kReplyQueueLimitBytes = 4 << 20;
 }  // namespace
 
 std::string_view get_role_name(Role role) {
-  static constexpr auto kNames =
-      std::to_array<std::string_view>({"anonymous", "administrator", "manager", "target", "client"});
+  static constexpr auto kNames = std::to_array<std::string_view>(
+      {"anonymous", "administrator", "manager", "target", "client", "reader", "viewer", "provisioner"});
   return kNames.at(to_integer(role));
 }
 

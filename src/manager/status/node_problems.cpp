@@ -76,7 +76,7 @@ void add_down_nodes(const ClusterState& state, const Observations& observations,
 void add_revoked_nodes(const Observations& observations, ProblemList& problems) {
   NameSet names;
   for (const auto& [key, refusal] : observations.revoked_peers) {
-    if (key.first == Role::kClient) names.insert(key.second);
+    if (is_node_role(key.first)) names.insert(key.second);
   }
   if (names.empty()) return;
   problems.add_problem(

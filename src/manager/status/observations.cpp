@@ -21,13 +21,10 @@ std::string truncate_text(const std::string& text) {
 }
 
 bool is_excluded_as_unreachable(const Target& target, TimePoint now) {
-  return now < target.excluded_until ||
-         std::ranges::any_of(
-             target.drives,
-             [](const auto& entry) {
-               return entry.second->stored->is_slow() &&
-                      entry.second->stored->eviction_cause() == pb::EVICTION_CAUSE_UNREACHABLE;
-             });
+  return now < target.excluded_until || std::ranges::any_of(target.drives, [](const auto& entry) {
+           return entry.second->stored->is_slow() &&
+                  entry.second->stored->eviction_cause() == pb::EVICTION_CAUSE_UNREACHABLE;
+         });
 }
 
 }  // namespace
@@ -90,7 +87,7 @@ void Observations::record_duplicate_target(const PeerIdentity& peer, const std::
 }
 
 void Observations::record_revoked_peer(const PeerIdentity& peer) {
-  if (peer.role == Role::kTarget || peer.role == Role::kClient)
+  if (peer.role == Role::kTarget || is_node_role(peer.role))
     revoked_peers[{peer.role, peer.name}] = {.peer = peer, .time = state_.get_time()};
 }
 

@@ -22,8 +22,8 @@ constexpr size_t kMaxCredentialBytes = 64 << 10;
 // Long enough that no running cluster stops on an expiry. Revocation ends a credential early.
 constexpr std::chrono::seconds kDefaultLifetime = std::chrono::days(30 * 365);
 // Stored in the organizational unit of the subject, and indexed by Role.
-constexpr auto kCertificateRoles =
-    std::to_array<std::string_view>({"authority", "administrator", "manager", "target", "client"});
+constexpr auto kCertificateRoles = std::to_array<std::string_view>(
+    {"authority", "administrator", "manager", "target", "client", "reader", "viewer", "provisioner"});
 
 std::string get_subject_field(const X509* certificate, int field_id) {
   std::array<char, 128> text{};
@@ -108,8 +108,9 @@ Result<Credential> create_certificate_authority() {
 
 Result<Credential> issue_credential(const Credential& authority, Role role, const std::string& name,
                                     std::optional<std::chrono::seconds> lifetime) {
-  if (lifetime && role != Role::kAdministrator)
-    return Status(ErrorCode::kInvalidArgument, "only an administrator's credential can have a lifetime");
+  if (lifetime && !is_operator_role(role))
+    return Status(ErrorCode::kInvalidArgument,
+                  "only an administrator's, viewer's or provisioner's credential can have a lifetime");
   TWINBLOCK_RETURN_IF_ERROR(validate_name("credential", name));
   if (role == Role::kAnonymous)
     return make_error(ErrorCode::kInvalidArgument, "credential {} has no role", name);
@@ -146,17 +147,17 @@ Result<PeerIdentity> get_certificate_identity(const X509* certificate) {
     return make_error(ErrorCode::kPermissionDenied,
                       "the authority's credential only issues other credentials");
   }
-  if (identity.is_ok() && identity->role == Role::kAdministrator &&
+  if (identity.is_ok() && is_operator_role(identity->role) &&
       X509_cmp_current_time(X509_get0_notAfter(certificate)) <= 0)
-    return make_error(ErrorCode::kPermissionDenied, "the credential of administrator {} has expired",
-                      identity->name);
+    return make_error(ErrorCode::kPermissionDenied, "the credential of {} {} has expired",
+                      kCertificateRoles[static_cast<size_t>(identity->role)], identity->name);
   return identity;
 }
 
 Result<Credential> load_credential(const std::string& path) {
   const std::string operation = "read credential " + path;
   const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  struct stat status{};
+  struct stat status {};
   if (!file.is_valid() || fstat(file.get(), &status) != 0) return make_system_error(errno, operation);
   if ((status.st_mode & (S_IRWXG | S_IRWXO)) != 0) {
     return make_error(ErrorCode::kPermissionDenied, "credential {0} has mode {1:04o}; run: chmod 600 {0}",

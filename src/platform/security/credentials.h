@@ -21,13 +21,13 @@ struct Credential {
 };
 
 Result<Credential> create_certificate_authority();
-// Only an administrator's credential can have a `lifetime`.
+// Only the credential of an operator role can have a `lifetime`.
 Result<Credential> issue_credential(const Credential& authority, Role role, const std::string& name,
                                     std::optional<std::chrono::seconds> lifetime = std::nullopt);
 
 Result<Credential> parse_credential(std::string pem);
 // Reads the role, name and serial number. The caller has verified `certificate` against the authority.
-// Refuses the authority's own certificate, and an administrator's that has expired. No other role depends on
+// Refuses the authority's own certificate, and an operator's that has expired. No other role depends on
 // the clock, so that a wrong one cannot stop IO.
 Result<PeerIdentity> get_certificate_identity(const X509* certificate);
 

@@ -14,7 +14,7 @@ constexpr Duration kAdminTimeout = 15s;
 // For requests that wait for the targets.
 constexpr Duration kLongAdminTimeout = 120s;
 
-// Fails if an administrator's credential has expired. The managers would only close a new connection.
+// Fails if an operator's credential has expired. The managers would only close a new connection.
 Status check_expiry(const Credential& credential);
 
 // A blocking connection to the managers.

@@ -27,7 +27,10 @@ constexpr uint32_t kMaxTokenHours = 366 * 24;
 const std::map<std::string, Role> kRoles = {{"administrator", Role::kAdministrator},
                                             {"manager", Role::kManager},
                                             {"target", Role::kTarget},
-                                            {"client", Role::kClient}};
+                                            {"client", Role::kClient},
+                                            {"reader", Role::kReader},
+                                            {"viewer", Role::kViewer},
+                                            {"provisioner", Role::kProvisioner}};
 
 struct CredentialOptions {
   std::string directory;
@@ -260,13 +263,14 @@ const CommandRegistration kRegistration([](CommandLine& command_line) {
   CLI::App& issue = add_command(
       "credential issue", "Write NAME.pem, a private key and certificate, for each name", issue_credentials);
   issue.add_option("ROLE", options->role, "Role")->required()->check(CLI::IsMember(kRoles));
-  issue.add_option("NAME", options->names, "Names of administrators, managers, targets or client nodes")
+  issue.add_option("NAME", options->names, "Names of people, tools, managers, targets or nodes")
       ->required()
       ->check(make_name_validator("credential"));
   issue.add_option("--output-directory", options->output_directory, "Where to write the files")
       ->type_name("DIR")
       ->capture_default_str();
-  add_duration_option(issue, "--lifetime", options->lifetime, "For administrators: expire after this long");
+  add_duration_option(issue, "--lifetime", options->lifetime,
+                      "For administrators, viewers and provisioners: expire after this long");
   add_command("credential list", "List the credentials that have been issued", list_credentials);
   CLI::App& revoke =
       add_command("credential revoke", "Revoke a credential and close its connections", revoke_credentials);
