@@ -13,8 +13,6 @@
 namespace twinblock {
 namespace {
 
-constexpr size_t kMaxFileSizeBytes = 1 << 20;
-
 struct FileCloser {
   void operator()(FILE* file) const { std::fclose(file); }
 };
@@ -44,7 +42,7 @@ Status commit_temporary_file(const FileDescriptor& file, const std::string& temp
 
 }  // namespace
 
-Result<std::string> read_small_file(const std::filesystem::path& path) {
+Result<std::string> read_small_file(const std::filesystem::path& path, size_t max_size_mib) {
   const File file(std::fopen(path.c_str(), "re"));
   if (!file) return make_system_error(errno, "cannot open " + path.string());
   std::string content;
@@ -52,8 +50,8 @@ Result<std::string> read_small_file(const std::filesystem::path& path) {
   while (std::feof(file.get()) == 0) {
     content.append(chunk, std::fread(chunk, 1, sizeof(chunk), file.get()));
     if (std::ferror(file.get()) != 0) return make_system_error(errno, "cannot read " + path.string());
-    if (content.size() > kMaxFileSizeBytes)
-      return make_error(ErrorCode::kInvalidArgument, "{} is larger than 1 MiB", path.string());
+    if (content.size() > max_size_mib << 20)
+      return make_error(ErrorCode::kInvalidArgument, "{} is larger than {} MiB", path.string(), max_size_mib);
   }
   return content;
 }

@@ -8,8 +8,8 @@
 
 namespace twinblock {
 
-// Fails with kInvalidArgument if the file is larger than 1 MiB.
-Result<std::string> read_small_file(const std::filesystem::path& path);
+// Fails with kInvalidArgument if the file is larger than `max_size_mib`.
+Result<std::string> read_small_file(const std::filesystem::path& path, size_t max_size_mib = 1);
 // Replaces the file atomically and durably, and keeps its owner and mode. It follows a symbolic link.
 Status write_file(const std::filesystem::path& given_path, std::string_view content);
 // Replaces `path` atomically and durably with a file that has mode 0600 from its creation.

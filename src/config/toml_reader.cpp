@@ -11,6 +11,7 @@
 #include <boost/algorithm/string.hpp>
 #include <set>
 #include <sstream>
+#include <utility>
 
 #include "base/address.h"
 #include "base/files.h"
@@ -61,7 +62,7 @@ std::string explain_bare_value(std::string_view text, toml::source_index line_nu
 struct TomlReader::State {
   const toml::node* find_key(const std::string& key) {
     known_keys.insert(key);
-    return table.at_path(key).node();
+    return scope->at_path(key).node();
   }
 
   Status make_key_error(const toml::node& node, const std::string& key, std::string_view cause) const {
@@ -103,14 +104,16 @@ struct TomlReader::State {
 
   std::filesystem::path path;
   toml::table table;
+  const toml::table* scope = &table;  // To which the keys refer.
   std::set<std::string> known_keys;
   Status file_error;
   Status value_error;
 };
 
-TomlReader::TomlReader(const std::filesystem::path& path) : state_(std::make_unique<State>()) {
+TomlReader::TomlReader(const std::filesystem::path& path, size_t max_size_mib)
+    : state_(std::make_unique<State>()) {
   state_->path = path;
-  const Result<std::string> text = read_small_file(path);
+  const Result<std::string> text = read_small_file(path, max_size_mib);
   if (!text.is_ok()) {
     state_->file_error = text.get_status();
     return;
@@ -134,19 +137,21 @@ TomlReader::TomlReader(const std::filesystem::path& path) : state_(std::make_uni
 TomlReader::~TomlReader() = default;
 
 bool TomlReader::has_key(const std::string& key) const {
-  return state_->table.at_path(key).node() != nullptr;
+  return state_->scope->at_path(key).node() != nullptr;
 }
 
 void TomlReader::require_keys(const std::vector<std::string>& keys) {
   for (const std::string& key : keys) {
     if (has_key(key) || !state_->value_error.is_ok()) continue;
+    if (state_->scope != &state_->table)
+      return state_->add_error(*state_->scope, key, "this table requires it");
     state_->value_error = make_error(ErrorCode::kInvalidArgument, "{}: key {} is required",
                                      state_->path.string(), quote_text(key));
   }
 }
 
 void TomlReader::reject_key(const std::string& key, std::string_view cause) {
-  if (const toml::node* node = state_->table.at_path(key).node()) state_->add_error(*node, key, cause);
+  if (const toml::node* node = state_->scope->at_path(key).node()) state_->add_error(*node, key, cause);
 }
 
 void TomlReader::warn_about_key(const std::string& key, std::string_view cause) {
@@ -195,9 +200,16 @@ void TomlReader::read_string(const std::string& key, std::string& value, const V
 void TomlReader::read_strings(const std::string& key, std::vector<std::string>& values,
                               const Validator& validator) {
   const toml::node* node = state_->find_key(key);
-  if (node == nullptr) return;
-  if (!node->is_array() || node->as_array()->empty())
+  if (node != nullptr && (!node->is_array() || node->as_array()->empty()))
     return state_->add_error(*node, key, "expected a non-empty array of strings");
+  read_string_set(key, values, validator);
+}
+
+void TomlReader::read_string_set(const std::string& key, std::vector<std::string>& values,
+                                 const Validator& validator) {
+  const toml::node* node = state_->find_key(key);
+  if (node == nullptr) return;
+  if (!node->is_array()) return state_->add_error(*node, key, "expected an array of strings");
   values.clear();
   for (const toml::node& element : *node->as_array()) {
     std::string value = state_->read_string(element, key, validator);
@@ -205,6 +217,22 @@ void TomlReader::read_strings(const std::string& key, std::vector<std::string>& 
       state_->add_error(element, key, fmt::format("{} is listed twice", quote_text(value)));
     values.push_back(std::move(value));
   }
+}
+
+void TomlReader::read_tables(const std::string& key, const std::function<void()>& read_table) {
+  const toml::node* node = state_->find_key(key);
+  if (node == nullptr) return;
+  if (!node->is_array_of_tables())
+    return state_->add_error(*node, key, fmt::format("expected tables [[{}]]", key));
+  const toml::table* const outer_scope = state_->scope;
+  std::set<std::string> outer_keys = std::exchange(state_->known_keys, {});
+  for (const toml::node& element : *node->as_array()) {
+    state_->scope = element.as_table();
+    read_table();
+    if (state_->file_error.is_ok()) state_->file_error = state_->find_unknown_key(*state_->scope, "");
+  }
+  state_->scope = outer_scope;
+  state_->known_keys = std::move(outer_keys);
 }
 
 void TomlReader::read_path(const std::string& key, std::string& path) {

@@ -17,7 +17,7 @@ class TomlReader {
  public:
   using Validator = std::function<Status(const std::string&)>;
 
-  explicit TomlReader(const std::filesystem::path& path);
+  explicit TomlReader(const std::filesystem::path& path, size_t max_size_mib = 1);
   ~TomlReader();
 
   bool has_key(const std::string& key) const;
@@ -34,6 +34,10 @@ class TomlReader {
   // The array must not be empty or contain duplicates.
   void read_strings(const std::string& key, std::vector<std::string>& values,
                     const Validator& validator = {});
+  // The same, but the array may be empty.
+  void read_string_set(const std::string& key, std::vector<std::string>& values, const Validator& validator);
+  // Calls `read_table` for each table of the array [[key]]. Meanwhile, keys refer to that table.
+  void read_tables(const std::string& key, const std::function<void()>& read_table);
   // A relative path is resolved against the directory of the file.
   void read_path(const std::string& key, std::string& path);
   void read_paths(const std::string& key, std::vector<std::string>& paths);

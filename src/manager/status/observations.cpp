@@ -21,10 +21,13 @@ std::string truncate_text(const std::string& text) {
 }
 
 bool is_excluded_as_unreachable(const Target& target, TimePoint now) {
-  return now < target.excluded_until || std::ranges::any_of(target.drives, [](const auto& entry) {
-           return entry.second->stored->is_slow() &&
-                  entry.second->stored->eviction_cause() == pb::EVICTION_CAUSE_UNREACHABLE;
-         });
+  return now < target.excluded_until ||
+         std::ranges::any_of(
+             target.drives,
+             [](const auto& entry) {
+               return entry.second->stored->is_slow() &&
+                      entry.second->stored->eviction_cause() == pb::EVICTION_CAUSE_UNREACHABLE;
+             });
 }
 
 }  // namespace

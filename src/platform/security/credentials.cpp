@@ -157,7 +157,7 @@ Result<PeerIdentity> get_certificate_identity(const X509* certificate) {
 Result<Credential> load_credential(const std::string& path) {
   const std::string operation = "read credential " + path;
   const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  struct stat status {};
+  struct stat status{};
   if (!file.is_valid() || fstat(file.get(), &status) != 0) return make_system_error(errno, operation);
   if ((status.st_mode & (S_IRWXG | S_IRWXO)) != 0) {
     return make_error(ErrorCode::kPermissionDenied, "credential {0} has mode {1:04o}; run: chmod 600 {0}",

@@ -61,7 +61,9 @@ def test_viewer_expires(cluster):
     cluster.run("credential", "issue", "viewer", "guest", lifetime=1, output_directory=cluster.work_directory)
     time.sleep(2)
     config_path = write_client_config(cluster, cluster.work_directory / "guest.pem")
-    assert_refused(cluster.run("volume", "list", cluster=config_path, check=False), "viewer guest has expired")
+    assert_refused(
+        cluster.run("volume", "list", cluster=config_path, check=False), "viewer guest has expired"
+    )
 
 
 def test_provisioner_creates_and_grows_volumes(cluster):
@@ -74,7 +76,9 @@ def test_provisioner_creates_and_grows_volumes(cluster):
 def test_reader_reads_beside_the_writer(cluster):
     writer = connect_nbd(cluster.serve("data", node="production").get_uri())
     writer.pwrite(BLOCK, 0)
-    server = cluster.serve("data", node="restricted", mode="read-only", preempt=True, cluster=issue_config(cluster, "reader"))
+    server = cluster.serve(
+        "data", node="restricted", mode="read-only", preempt=True, cluster=issue_config(cluster, "reader")
+    )
     reader = connect_nbd(server.get_uri())
     assert reader.pread(len(BLOCK), 0) == BLOCK
     with pytest.raises(nbd.Error):

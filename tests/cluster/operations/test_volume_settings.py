@@ -8,7 +8,9 @@ from operations_support import assert_refused
 def test_create_takes_every_setting_and_list_shows_it(start_cluster):
     cluster = start_cluster()
     limits = {"iops_limit": "20k", "bandwidth_limit": "8M/s", "fence_timeout": "1m"}
-    cluster.run("volume", "create", "data", size="4M", protect=True, allow_nodes="a,b", sector_size=512, **limits)
+    cluster.run(
+        "volume", "create", "data", size="4M", protect=True, allow_nodes="a,b", sector_size=512, **limits
+    )
     (volume,) = json.loads(cluster.run("volume", "list", settings=True, json=True).stdout)["volumes"]
     assert volume["settings"] == {
         "stripe_width": 0,
