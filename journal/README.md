@@ -76,6 +76,7 @@ One file for each design decision, with its options, figures and failed attempts
 - [Failed and resent writes in the front ends](decisions/resent-writes.md)
 - [What a restarted replica may claim](decisions/restart-witnesses.md)
 - [Refusing a revoked manager from the start](decisions/revocations.md)
+- [Restricted roles, and declared volumes](decisions/roles-and-declared-volumes.md)
 - [Safe defaults, and checks that can fail](decisions/safe-defaults.md)
 - [Running the full deployment](decisions/scale-test.md)
 - [A log of self-describing sectors, with ordered commits](decisions/sector-log.md)
