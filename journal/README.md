@@ -136,5 +136,6 @@ Reviews, simulator searches and measurements, with what they found.
 - [The known losses of release 1.1.0, and their tests](checks/losses-of-1.1.0.md)
 - [Check of the metadata, resend and lease rules](checks/metadata-and-resends.md)
 - [Recovery rules on real processes](checks/recovery-rules-on-real-processes.md)
+- [Independent check of release 1.2.0](checks/release-1.2.0.md)
 - [How release 1.0.0 was measured](checks/release-measurements.md)
 - [Review of the first release](checks/release-review.md)
