@@ -23,3 +23,8 @@ A rehearsal with 620 targets and clients as processes on one busy machine lost 1
 had no core of its own there. The large run starts 16 clients per second, and gives each manager 4 cores.
 
 Wrong guess: the loopback interface's byte counter cannot identify clients with a local copy, because the tunnels use it too. The sockets' counters can.
+
+## A limit of 500 machines
+
+The pool refused 623 machines: it allowed at most 500. At 15.7k per client, 497 machines predict 7.7 million, which does not justify the run. The machines used
+only 1.35 of their 2 cores, so the next question, for 64 machines, is whether the release's code or a deeper queue gives the 16.5k that 497 machines need.
