@@ -129,6 +129,7 @@ Reviews, simulator searches and measurements, with what they found.
 - [Review of the checks that changed for 1.2.0](checks/changed-checks-1.2.0.md)
 - [Review of the checks that changed with the sector log](checks/changed-checks-sector-log.md)
 - [Independent check of direct slots, lock revocation and unmerged snapshots](checks/direct-slots-and-snapshots.md)
+- [Eight million writes per second on separate machines](checks/eight-million-writes.md)
 - [Review of the checks' exemptions](checks/exemption-review.md)
 - [The search for a clean million seeds](checks/failing-seeds.md)
 - [Independent check of drive format 3, salvage and the upgrade from 1.1.0](checks/format-3-and-salvage.md)
