@@ -32,7 +32,7 @@ only 1.35 of their 2 cores, so the next question, for 64 machines, is whether th
 On 64 machines, a1f3b195 gave 15.0k per client at depth 512, and 15.9k at depth 1,024, which is `bench`'s maximum. So 497 machines predict at most 7.8 million
 without the clients that have a local copy, and the large run was not made. **The question stays open.** Machines with more cores were not tried.
 
-The limit was not profiled. No machine average is near its 2 cores, and the latency is ten times the round trip, so a client probably waits for the slowest of its
+The limit was not profiled. The mean CPU use is well below 2 cores, and the latency is ten times the round trip, so a client probably waits for the slowest of its
 8 targets, or for their tunnels. The stalls of 1 to 3.6 s without a fault are not traced; release 1.0.0 had them too.
 
 ## Release 1.0.0, in plain text

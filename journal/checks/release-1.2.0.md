@@ -17,7 +17,7 @@ The figures are from acfaebe6, unless a row names another commit. Those runs pas
 | Blocks are linearizable across a node and its queues, and an addition acts once | Four queues and a plain thread overwrite 24 blocks and add to one counter, also through fences. The checker must reject an added stale read. | 115,977 block writes, 116,603 reads and 19,479 additions |
 | A rebalance between the drives of one target loses nothing, and leaves the copies on distinct targets | Drives are added under load and faults, with two and three copies | 11 rounds |
 | A resend never replaces newer data | [Random resends](recovery-rules-on-real-processes.md#second-pass) | 92 more rounds |
-| A snapshot has each earlier write, no later one, and no write without its predecessors on any volume. It never changes, and a clone or rollback equals it. | Each block is compared with the times of its writes, also after metadata recoveries. On the branch, at 313fe21c. | 166 snapshots, 203 later reads, 29 clones, 28 rollbacks and 251 faults |
+| A snapshot has each earlier write, no later one, and no write without its predecessors on any volume. It never changes, and a clone or rollback equals it. | Each block is compared with the times of its writes, also after metadata recoveries. On the unreleased `snapshots.patch`, at 313fe21c. | 166 snapshots, 203 later reads, 29 clones, 28 rollbacks and 251 faults |
 | `volume apply` converges and can be repeated. A dry run or an invalid file changes nothing. | The manager is killed during the command. On the branch, at fa3a701b. | 8 rounds and 9 invalid files |
 | A loaded cluster of 1.1.0 upgrades with no failed IO | A random order, with an old or new target killed after every step; then a power loss and `history check` | 16 kills; one more run by `cluster restart` |
 | Data of an earlier development build opens whole | A power loss under load at 5439db7a, and a start of the new build | 1 run |
