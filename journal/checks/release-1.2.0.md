@@ -41,3 +41,7 @@ Wrong guess: a killed target that did not exit was a defect. The test drive held
 | 8 | They need the programs of an earlier release. | 7 pass beside 1.1.0. One expects a planned restart without a manager, which 1.1.0 refuses too. |
 | 1 | Its salvage now needs `--accept-total-loss`. | It passes. |
 | 1 | Discards of an empty volume of 16 TiB fill drives of 32 MiB. A write to another volume then fails too. | A regression since 1.1.0. It passes since d64e5d40. |
+
+## Repetition on the release's code
+
+All 19 scenarios passed again at 2f6a8a74, with new seeds 300 and 301.
