@@ -135,6 +135,7 @@ Reviews, simulator searches and measurements, with what they found.
 - [Independent check of drive format 3, salvage and the upgrade from 1.1.0](checks/format-3-and-salvage.md)
 - [Independent check](checks/independent-check.md)
 - [The known losses of release 1.1.0, and their tests](checks/losses-of-1.1.0.md)
+- [The manual, followed by a new reader](checks/manual-by-a-new-reader.md)
 - [Check of the metadata, resend and lease rules](checks/metadata-and-resends.md)
 - [Recovery rules on real processes](checks/recovery-rules-on-real-processes.md)
 - [Independent check of release 1.2.0](checks/release-1.2.0.md)
