@@ -152,3 +152,71 @@ other measurements, so compare only within this table. Block data is encrypted w
 | Encrypted: depth-1 p50, µs | 54 (47 to 74) | 43 (40 to 53) |
 | B4 with default settings: p99, ms | Plain text: 10 (2.2 to 40) | Encrypted: **772** (377 to 1,107) |
 | The same at half the load: p99, µs | Plain text: 172 (172 to 410) | Encrypted: 852 (639 to 2,753) |
+
+## Release 1.2.0 against 1.1.0
+
+`bench/run --quick B3 B4 B9`, then `bench/run --quick --seconds 1.5 frontends`, on an otherwise idle 32-core AMD EPYC VM, in a private network
+namespace and on tmpfs. Release 1.2.0 is `cf112aa7`, and 1.1.0 with the current method is `94585790`. The runs alternated, 1.1.0 first, and all succeeded.
+
+| Runs 1; 2; 3 | 1.2.0 | 1.1.0 |
+|---|---|---|
+| B3 unstriped, IOPS | 775,745; 485,025; 545,648 | 365,625; 216,913; 231,331 |
+| Its queue depth | 22; 15; 15 | 9; 5; 5 |
+| Its sends per write | 0.37; 0.53; 0.55 | 0.44; 0.80; 0.80 |
+| B3 two thirds full, IOPS | 559,345; 494,281; 528,428 | 290,896; 229,060; 215,615 |
+| Its queue depth | 15; 15; 15 | 9; 5; 5 |
+| Its sends per write | 0.55; 0.55; 0.59 | 0.44; 0.80; 0.80 |
+| B3 default striping, IOPS | 230,910; 254,610; 250,002 | 131,473; 108,503; 109,779 |
+| Its queue depth | 5; 5; 5 | 2; 2; 2 |
+| Its sends per write | 3.02; 3.04; 2.99 | 3.92; 3.96; 3.95 |
+| B4 p50, µs | 79.9; 108.5; 63.5 | 311.3; 13,369; 409.6 |
+| B4 p99, µs | 303.1; 426.0; 237.6 | 25,690; 42,992; 17,302 |
+| B4 p99.9, µs | 15,467; 1,475; 524 | 41,943; 66,060; 24,117 |
+| B4 maximum, µs | 47,451; 8,010; 3,084 | 83,387; 106,349; 47,230 |
+| B4 p99 of the worst volume, µs | 6,029; 1,212; 459 | 54,526; 88,080; 35,652 |
+| B4 p99 of the worst second, µs | 8,651; 606; 270 | 34,603; 46,137; 18,874 |
+| B9 killed, ms | 101.3; 131.1; 94.4 | 610.3; 734.8; 623.6 |
+| B9 frozen, ms | 986.4; 956.1; 920.3 | 1,349.0; 1,441.8; 1,148.7 |
+| NBD, depth-1 write p50, µs | 63.5; 53.2; 67.6 | 69.6; 64.5; 67.6 |
+| NVMe/TCP, the same | 92.2; 63.5; 58.4 | 77.8; 75.8; 75.8 |
+| Library, the same | 53.2; 34.8; 32.3 | 45.1; 48.1; 42.0 |
+| NBD, write IOPS at depth 32 | 78,461; 85,677; 83,910 | 50,153; 48,086; 50,808 |
+| NVMe/TCP, the same | 41,275; 55,202; 55,780 | 41,146; 38,721; 30,648 |
+| Library, the same | 101,673; 125,032; 120,369 | 72,407; 75,347; 77,212 |
+| NBD, read IOPS at depth 32 | 76,237; 117,284; 120,507 | 102,810; 114,306; 91,139 |
+| NVMe/TCP, the same | 102,930; 109,742; 113,922 | 99,055; 80,103; 92,645 |
+| Library, the same | 160,009; 174,481; 166,058 | 132,301; 117,763; 124,429 |
+| Time that the VM's CPUs waited for the host, s | 2.69; 2.48; 1.21 | 0.51; 15.02; 0.58 |
+
+The host disturbed the second run of 1.1.0. The cause of the 47 ms maximum in B4's first run of 1.2.0 is unknown.
+B9's 4 GiB ballast differs between the commits: that of 1.2.0 is excluded from `fork`, so the exit sentinel does not inherit it.
+
+## The peers of release 1.2.0
+
+Each round ran in this order. `first` is a7bf712b, and `old` is 1.1.0 with the current method.
+
+```
+== round 1 02:01:52 21.13
+B3 current  unstriped.best_iops 746787  unstriped.p99_us 217.1  unstriped.depth 15  full.best_iops 666646  full.p99_us 249.9  full.depth 15  default.best_iops 355883  default.p99_us 217.1  default.depth 5
+B3 old  unstriped.best_iops 245257  unstriped.p99_us 213.0  unstriped.depth 5  full.best_iops 296333  full.p99_us 278.5  full.depth 9  default.best_iops 225334  default.p99_us 278.5  default.depth 5
+spdk plain best (iops, median job p99, worst job p99, depth) (960752, 260, 306, 28) [(589333, 82, 86, 5), (742400, 115, 130, 9), (835218, 172, 189, 15), (848977, 249, 277, 22), (960752, 260, 306, 28), (970409, 323, 353, 36)]
+spdk tls best (iops, median job p99, worst job p99, depth) (115589, 163, 197, 2) [(95295, 101, 103, 1), (115589, 163, 197, 2), (121020, 372, 431, 5), (123022, 620, 651, 9)]
+first {'best_iops': 177208, 'iops': 177208, 'p99_us': 188.4, 'depth': 2}
+vitastor (iops, p99) by depth: 1 [36451,285] 4 [92464,610] 32 [195078,3523] 128 [287526,9372]
+== round 2 02:05:13 9.27
+B3 current  unstriped.best_iops 766559  unstriped.p99_us 225.3  unstriped.depth 15  full.best_iops 634626  full.p99_us 270.3  full.depth 15  default.best_iops 429630  default.p99_us 286.7  default.depth 9
+B3 old  unstriped.best_iops 291064  unstriped.p99_us 294.9  unstriped.depth 9  full.best_iops 295230  full.p99_us 294.9  full.depth 9  default.best_iops 178375  default.p99_us 180.2  default.depth 2
+spdk plain best (iops, median job p99, worst job p99, depth) (853944, 247, 273, 22) [(567315, 91, 92, 5), (702834, 123, 144, 9), (776375, 178, 219, 15), (853944, 247, 273, 22), (864598, 312, 337, 28), (890283, 389, 419, 36)]
+spdk tls best (iops, median job p99, worst job p99, depth) (107321, 176, 193, 2) [(88248, 110, 115, 1), (107321, 176, 193, 2), (104112, 430, 468, 5), (104179, 774, 874, 9)]
+first {'best_iops': 164239, 'iops': 164239, 'p99_us': 204.8, 'depth': 2}
+vitastor (iops, p99) by depth: 1 [33344,317] 4 [88837,610] 32 [192644,3457] 128 [293065,8094]
+== round 3 02:08:39 10.27
+B3 current  unstriped.best_iops 750366  unstriped.p99_us 213.0  unstriped.depth 15  full.best_iops 593701  full.p99_us 278.5  full.depth 15  default.best_iops 353064  default.p99_us 213.0  default.depth 5
+B3 old  unstriped.best_iops 321150  unstriped.p99_us 286.7  unstriped.depth 9  full.best_iops 251807  full.p99_us 225.3  full.depth 5  default.best_iops 147180  default.p99_us 204.8  default.depth 2
+spdk plain best (iops, median job p99, worst job p99, depth) (854033, 300, 324, 28) [(586719, 88, 94, 5), (718331, 121, 132, 9), (815939, 184, 193, 15), (834918, 257, 332, 22), (854033, 300, 324, 28), (870329, 384, 414, 36)]
+spdk tls best (iops, median job p99, worst job p99, depth) (108869, 182, 198, 2) [(94351, 103, 108, 1), (108869, 182, 198, 2), (115192, 387, 456, 5), (119584, 667, 741, 9)]
+first {'best_iops': 187213, 'iops': 187213, 'p99_us': 180.2, 'depth': 2}
+vitastor (iops, p99) by depth: 1 [36688,301] 4 [93909,602] 32 [201073,3523] 128 [306908,8356]
+```
+
+Release 1.0.0, in plain text, had reached 1.47x (1.28 to 1.57) unstriped and 0.80x striped. That SPDK had 10 client cores and 4 targets of 2, and made only 409k.
