@@ -54,8 +54,29 @@ debug logs, so the two tables are not comparable. The ranges overlap.
 | Killed | 115, 148, 160 | 108, 127, 136 | 50 |
 | Frozen | 938, 978, 999 | 843, 858, 1,089 | 1,200 |
 
-A replacement still receives and stores the state of each volume of its group during the activation, and every writer takes a new token. A spare that
-has the states in advance, and targets that hold the requests of an installed epoch, are not built.
+## One delta, and deferred refusals
+
+A profile gave the manager 70 ms of CPU time per failover, with up to ten deltas per node between the rounds of activations. Now a node gets one, at the
+activation, which reverses the first change above. A replica defers its refusals until the activation, and executes nothing meanwhile, so E1 and M4 are unchanged.
+The two were measured only together, in three alternating runs on an idle 32-core VM. The ranges overlap.
+
+| Killed target, ms | Before | After |
+|---|---|---|
+| Longest stall | 107, 136, 152 | 105, 109, 113 |
+| With debug logs: last activation decided | 26, 34, 55 | 22, 29, 45 |
+| With debug logs: last replica serves | 59, 78, 109 | 82, 92, 102 |
+
+Two later changes have no measurement of their own: the leader polls its sockets after every 32 messages, and the delta waits up to 50 ms instead of 20.
+
+A trace on four busy cores shows what remains:
+
+| Step | CPU time, ms | Option |
+|---|---|---|
+| The manager plans 96 groups; activates them and encodes their volume states | 5; 15 | |
+| Each shard applies about 700 states and stores their descriptors | 15 to 20 | A spare with the states saves about a third, by estimate, for half as many states again on every target. Not built. Storing the descriptors after the service starts needs a review of M6. |
+| The manager sends 1,200 deltas | 39 | A write that the survivor answered before the install waits for these. `experiments/unfinished/epoch-notices.patch` has the survivor send the record. |
+
+The backlog then drains at 140,000 to 190,000 writes/s against 100,000 arrivals, and each writer takes a new token.
 
 ## Shorter silence timeouts
 
@@ -76,3 +97,6 @@ CPU seconds in `ScaleTest` on a loaded machine, one run each, before the next ch
 Each command scanned the voters twice, of which `count_votes` alone was 8% of the whole test at 1x. It now does so only after a drive's availability has changed.
 The failover's profile is flat, led by the allocator, which shares its heap with the stubs and the freed leader. Standbys that apply changes to a decoded
 state, and registration by digest, are not built. The design's profile attributes 6.3 and 6.5 of 19.5 s to what they would remove.
+
+Huge pages for the heap, and placement that checks only a winning group, took the leader failover at 4x from 13.1 to 8.2 s, and creation from 100 to 58 s. The placement
+change alone gave 12.9 and 92 s. These are single runs under differing machine load. The ratio of 4x to 1x did not improve.
