@@ -16,7 +16,7 @@ namespace twinblock {
 constexpr int kMaxPendingReservationCommandCount = 4;
 
 constexpr uint32_t kMinControlProtocolVersion = 2;
-constexpr uint32_t kMaxControlProtocolVersion = 3;
+constexpr uint32_t kMaxControlProtocolVersion = 4;
 constexpr uint32_t kMaxControlMessageBytes = 64 << 20;
 
 // Returns "<role>:<name>", such as "client:node-1".

@@ -12,10 +12,11 @@ enum class FeatureLevel : uint8_t {
   kUnknown = 0,  // No leader has announced it to this process yet.
   kLevel1 = 1,   // Only in stored metadata. A leader raises it when it loads that.
   kLevel2 = 2,   // A manager or a target may run release 1.1.0.
-  kLevel3 = 3,
+  kLevel3 = 3,   // A manager or a target may run release 1.2.0.
+  kLevel4 = 4,
 };
 
-constexpr FeatureLevel kHighestFeatureLevel = FeatureLevel::kLevel3;
+constexpr FeatureLevel kHighestFeatureLevel = FeatureLevel::kLevel4;
 
 // `field` is from a message or a stored record. Release 1.0.0 leaves it 0.
 constexpr FeatureLevel decode_feature_level(uint32_t field) {

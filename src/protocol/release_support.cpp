@@ -49,10 +49,13 @@ Status check_target_release(std::string_view target_name, const pb::RegisterShar
 
 Status check_manager_release(std::string_view version, uint32_t protocol_version,
                              FeatureLevel cluster_level) {
-  if (!is_previous_release(protocol_version)) return {};
   // The Leadership of commit 7ba0b0d differs only in this text.
-  if (version == "1.0.0") return make_unsupported_release_error("manager");
-  if (cluster_level <= FeatureLevel::kLevel2) return {};
+  if (is_previous_release(protocol_version) && version == "1.0.0")
+    return make_unsupported_release_error("manager");
+  // A manager's highest protocol version equals its highest feature level.
+  static_assert(kMaxControlProtocolVersion == to_integer(kHighestFeatureLevel));
+  if (protocol_version < kMinControlProtocolVersion || protocol_version >= to_integer(cluster_level))
+    return {};
   // It refuses the cluster's metadata, but could lead after a recovery from a backup or an empty store.
   return make_error(ErrorCode::kUnsupportedVersion,
                     "the cluster is at feature level {}, which the manager's release {} lacks; upgrade it",

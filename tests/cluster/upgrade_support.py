@@ -5,6 +5,8 @@ import shutil
 
 from harness.machine import TWINBLOCK, wait_until
 
+HIGHEST_FEATURE_LEVEL = 4
+
 
 def install_binary(cluster, binary_path):
     """Replaces the file as a package does, so running processes keep their code."""
@@ -29,7 +31,9 @@ def spawn_process(cluster, binary_path, process_id):
 
 
 def wait_for_highest_feature_level(cluster):
-    wait_until(lambda: cluster.get_status()["feature_level"] == 3, "feature level 3")
+    wait_until(
+        lambda: cluster.get_status()["feature_level"] == HIGHEST_FEATURE_LEVEL, "the highest feature level"
+    )
 
 
 def is_upgraded(pid):

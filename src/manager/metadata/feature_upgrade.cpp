@@ -56,7 +56,10 @@ std::optional<pb::Problem> find_upgrade_problem(const ClusterState& state) {
   const std::set<std::string> names = list_outdated_processes(state);
   pb::Problem problem;
   problem.set_cause(pb::PROBLEM_CAUSE_UPGRADE_INCOMPLETE);
-  problem.set_description("the cluster is at feature level 2, so only the guarantees of release 1.1.0 hold");
+  const FeatureLevel level = state.get_feature_level();
+  problem.set_description(
+      fmt::format("the cluster is at feature level {}, so only the guarantees of release {} hold",
+                  to_integer(level), level < FeatureLevel::kLevel3 ? "1.1.0" : "1.2.0"));
   problem.set_action(names.empty() ? "wait: the level is about to rise"
                                    : fmt::format("upgrade and start, or remove, {}", fmt::join(names, ", ")));
   return problem;

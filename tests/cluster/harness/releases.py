@@ -8,6 +8,7 @@ RELEASE_DIRECTORIES = {
     "1.0.0": REPOSITORY_DIRECTORY / "build/releases/1.0.0/build/bin",
     "7ba0b0d": REPOSITORY_DIRECTORY / "build/releases/7ba0b0d/build/bin",
     "1.1.0": REPOSITORY_DIRECTORY / "build/releases/1.1.0/build/bin",
+    "1.2.0": REPOSITORY_DIRECTORY / "build/releases/1.2.0/build/bin",
 }
 
 
@@ -24,8 +25,11 @@ def parametrize_releases(names):
 all_releases = parametrize_releases(RELEASE_DIRECTORIES)
 # Their data opens, but their processes cannot run in one cluster with this release.
 unsupported_releases = parametrize_releases(["1.0.0", "7ba0b0d"])
+# A running cluster can upgrade from these.
+supported_releases = parametrize_releases(["1.1.0", "1.2.0"])
+FEATURE_LEVELS = {RELEASE_DIRECTORIES["1.1.0"]: 2, RELEASE_DIRECTORIES["1.2.0"]: 3}
 
-# The only release from which a running cluster can upgrade.
+# The oldest of them.
 PREVIOUS_TWINBLOCK = RELEASE_DIRECTORIES["1.1.0"] / "twinblock"
 needs_previous_release = pytest.mark.skipif(
     not PREVIOUS_TWINBLOCK.exists(), reason="needs scripts/build-previous-release"

@@ -4,7 +4,7 @@ import struct
 
 from drive_support import read_bytes
 from harness.machine import TWINBLOCK, wait_until
-from harness.releases import all_releases
+from harness.releases import parametrize_releases
 from recovery_support import MIB, check_volume, fill_volume
 from upgrade_support import install_binary
 
@@ -21,7 +21,7 @@ def restart_processes(cluster, binary_path, *process_ids):
     cluster.start()
 
 
-@all_releases
+@parametrize_releases(["1.0.0", "7ba0b0d", "1.1.0"])
 def test_drive_converts_and_its_release_then_refuses_it(stopped_cluster, release_directory):
     cluster, previous_binary_path = stopped_cluster, release_directory / "twinblock"
     install_binary(cluster, previous_binary_path)

@@ -11,7 +11,7 @@ from frontend_support import connect_nbd, run_program
 from harness.known_issue import expect_defect, known_issue
 from harness.machine import TWINBLOCK, wait_until
 from harness.media import erase_cluster
-from harness.releases import PREVIOUS_TWINBLOCK, all_releases
+from harness.releases import FEATURE_LEVELS, all_releases
 from recovery_support import (
     BLOCK_SIZE,
     MIB,
@@ -100,7 +100,7 @@ def test_full_target_rejoins_after_an_upgrade(stopped_cluster, exit_stack, relea
         write_one_mib = functools.partial(write_pattern, handle, "refused", MIB, offset_mib * MIB)
         assert get_error_number(write_one_mib) in (0, errno.ENOSPC)
     cluster.binary_path = TWINBLOCK
-    is_live_upgrade = release_directory == PREVIOUS_TWINBLOCK.parent
+    is_live_upgrade = release_directory in FEATURE_LEVELS
     if is_live_upgrade:
         cluster.kill("manager-1")
         cluster.start()

@@ -1,26 +1,33 @@
-"""Processes of earlier releases: 1.1.0 works until the feature level rises, and the others are refused."""
+"""Processes of earlier releases: 1.1.0 and 1.2.0 work until the feature level rises, and the others are refused."""
 
 import pytest
 
 from harness.machine import TWINBLOCK, wait_until
 from harness.releases import (
+    FEATURE_LEVELS,
     PREVIOUS_TWINBLOCK,
     RELEASE_DIRECTORIES,
     needs_previous_release,
+    supported_releases,
     unsupported_releases,
 )
 from metadata_support import back_up_manager, restore_manager, start_processes, wait_for_running_targets
 from operations_support import assert_refused, get_problems
 from recovery_support import MIB, check_volume, erase_metadata, fill_volume, recover_with_all_targets
-from upgrade_support import restart_processes, spawn_process, wait_for_highest_feature_level
+from upgrade_support import (
+    HIGHEST_FEATURE_LEVEL,
+    restart_processes,
+    spawn_process,
+    wait_for_highest_feature_level,
+)
 
 UPGRADE_STEP = "upgrade the cluster to 1.1.0 first, or stop all processes of that release"
 
 pytestmark = needs_previous_release
 
 
-def start_previous_release(cluster, **options):
-    cluster.binary_path = PREVIOUS_TWINBLOCK
+def start_previous_release(cluster, binary_path=PREVIOUS_TWINBLOCK, **options):
+    cluster.binary_path = binary_path
     cluster.start(drive_size="128M", **options)
     fill_volume(cluster, cluster.create_volume("data", "4M"), MIB)
     cluster.binary_path = TWINBLOCK
@@ -30,13 +37,14 @@ def wait_for_log_text(process, text):
     wait_until(lambda: text in process.stderr_path.read_text(), repr(text))
 
 
-def test_status_names_the_processes_that_keep_the_level(stopped_cluster):
+@supported_releases
+def test_status_names_the_processes_that_keep_the_level(stopped_cluster, release_directory):
     cluster = stopped_cluster
-    start_previous_release(cluster, managers=3, targets=2)
+    start_previous_release(cluster, release_directory / "twinblock", managers=3, targets=2)
     cluster.kill("manager-2", "manager-3")
     restart_processes(cluster, TWINBLOCK, "manager-1", "target-1")
     cluster.wait_until_healthy()
-    restart_processes(cluster, PREVIOUS_TWINBLOCK, "manager-3")
+    restart_processes(cluster, release_directory / "twinblock", "manager-3")
     assert "target target-2" in get_problems(cluster)["upgrade_incomplete"]["action"]
     restart_processes(cluster, TWINBLOCK, "manager-2", "target-2")
 
@@ -45,7 +53,7 @@ def test_status_names_the_processes_that_keep_the_level(stopped_cluster):
         return "target" not in action and action.count("manager") == 1 and "127.1.0.3" in action
 
     wait_until(names_only_the_last_manager, "the name of manager-3")
-    assert cluster.get_status()["feature_level"] == 2
+    assert cluster.get_status()["feature_level"] == FEATURE_LEVELS[release_directory]
     restart_processes(cluster, TWINBLOCK, "manager-3")
     wait_for_highest_feature_level(cluster)
     assert "upgrade_incomplete" not in get_problems(cluster)
@@ -73,9 +81,10 @@ def test_resent_option_is_not_ignored_by_a_previous_leader(stopped_cluster):
     assert_refused(cluster.run("volume", "update", "data", sector_size=4096, check=False), "release 1.1.0")
 
 
-def test_cluster_stop_seals_the_targets_of_the_previous_release(stopped_cluster):
+@supported_releases
+def test_cluster_stop_seals_the_targets_of_the_previous_release(stopped_cluster, release_directory):
     cluster = stopped_cluster
-    start_previous_release(cluster, targets=2)
+    start_previous_release(cluster, release_directory / "twinblock", targets=2)
     restart_processes(cluster, TWINBLOCK, "manager-1")
     cluster.wait_until_healthy()
     cluster.run("cluster", "stop")
@@ -87,33 +96,39 @@ def test_cluster_stop_seals_the_targets_of_the_previous_release(stopped_cluster)
     check_volume(cluster, "data", MIB)
 
 
-def test_targets_refuse_the_previous_manager_on_a_backup_from_before_the_upgrade(stopped_cluster):
+@supported_releases
+def test_targets_refuse_the_previous_manager_on_a_backup_from_before_the_upgrade(
+    stopped_cluster, release_directory
+):
     cluster = stopped_cluster
-    start_previous_release(cluster, targets=2)
+    start_previous_release(cluster, release_directory / "twinblock", targets=2)
     back_up_manager(cluster)
     restart_processes(cluster, TWINBLOCK, *cluster.list_process_ids())
     wait_for_highest_feature_level(cluster)
     cluster.run("credential", "revoke", 12345)  # Waits until the targets have stored the level.
     cluster.kill(*cluster.list_process_ids())
     restore_manager(cluster)
-    outdated_manager = spawn_process(cluster, PREVIOUS_TWINBLOCK, "manager-1")
+    outdated_manager = spawn_process(cluster, release_directory / "twinblock", "manager-1")
     for target_id in ("target-1", "target-2"):
         target = spawn_process(cluster, TWINBLOCK, target_id)
-        wait_for_log_text(target, "feature level 3, which the manager's release 1.1.0 lacks")
+        wait_for_log_text(
+            target, f"feature level 4, which the manager's release {release_directory.parents[1].name} lacks"
+        )
         target.kill()
     outdated_manager.kill()
     cluster.start()
     recover_with_all_targets(cluster)
-    assert cluster.get_status()["feature_level"] == 3
+    assert cluster.get_status()["feature_level"] == HIGHEST_FEATURE_LEVEL
     check_volume(cluster, "data", MIB)
 
 
 @pytest.mark.parametrize("has_volume", [True, False])
+@supported_releases
 def test_target_of_the_previous_release_does_not_lower_the_feature_level_in_a_recovery(
-    stopped_cluster, has_volume
+    stopped_cluster, has_volume, release_directory
 ):
     cluster = stopped_cluster
-    cluster.binary_path = PREVIOUS_TWINBLOCK
+    cluster.binary_path = release_directory / "twinblock"
     cluster.start(targets=2)
     if has_volume:
         cluster.create_volume("data", "1M")
@@ -130,21 +145,22 @@ def test_target_of_the_previous_release_does_not_lower_the_feature_level_in_a_re
     cluster.run("credential", "revoke", 12345)  # Waits until the targets have stored the level.
     cluster.kill("manager-1")
     erase_metadata(cluster)
-    outdated_target = spawn_process(cluster, PREVIOUS_TWINBLOCK, "target-3")
+    outdated_target = spawn_process(cluster, release_directory / "twinblock", "target-3")
     cluster.start(only="manager-1")
     wait_for_running_targets(cluster, 3)
     result = cluster.run("cluster", "recover-metadata", check=False)
     assert_refused(result, "the release of target target-3 lacks")
     outdated_target.kill()
     recover_with_all_targets(cluster)
-    assert cluster.get_status()["feature_level"] == 3
+    assert cluster.get_status()["feature_level"] == HIGHEST_FEATURE_LEVEL
     cluster.wait_until_healthy(timeout_seconds=30)
 
 
-def test_new_cluster_serves_nodes_of_the_previous_release(cluster):
-    assert cluster.get_status()["feature_level"] == 3
+@supported_releases
+def test_new_cluster_serves_nodes_of_the_previous_release(cluster, release_directory):
+    assert cluster.get_status()["feature_level"] == HIGHEST_FEATURE_LEVEL
     cluster.create_volume("data", "4M")
-    cluster.binary_path = PREVIOUS_TWINBLOCK
+    cluster.binary_path = release_directory / "twinblock"
     fill_volume(cluster, "data", MIB)
     cluster.binary_path = TWINBLOCK
     check_volume(cluster, "data", MIB)

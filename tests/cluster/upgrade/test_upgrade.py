@@ -1,14 +1,14 @@
-"""The rolling upgrade of docs/operations/operations.md, from release 1.1.0 and under verified load."""
+"""The rolling upgrade of docs/operations/operations.md, from each supported release and under verified load."""
 
 import pytest
 
 from frontend_support import Daemon, make_fio_command, run_program
 from harness.history import History
 from harness.machine import BINARY_DIRECTORY, TWINBLOCK, wait_until
-from harness.releases import PREVIOUS_TWINBLOCK, needs_previous_release
+from harness.releases import FEATURE_LEVELS, supported_releases
 from upgrade_support import install_binary, is_upgraded, restart_processes, wait_for_highest_feature_level
 
-pytestmark = [needs_previous_release, pytest.mark.slow]
+pytestmark = [supported_releases, pytest.mark.slow]
 
 
 def start_recorders(cluster, name):
@@ -27,19 +27,19 @@ def check_loads(loads):
         history.check()
 
 
-def append_with_previous_example(cluster, message):
+def append_with_previous_example(cluster, release_directory, message):
     """Runs a program that was built against the previous header on the current library."""
     library_setting = f"LD_LIBRARY_PATH={BINARY_DIRECTORY.parent / 'lib'}"
-    command = ["env", library_setting, PREVIOUS_TWINBLOCK.with_name("shared_log"), "log", "logger", message]
+    command = ["env", library_setting, release_directory / "shared_log", "log", "logger", message]
     process = cluster.spawn("example", command)
     assert process.wait() == 0, process.stderr_path.read_text()
     return process.stdout_path.read_text().splitlines()
 
 
 @pytest.mark.parametrize("manager_count", [1, 3])
-def test_rolling_upgrade_fails_no_io(stopped_cluster, manager_count):
+def test_rolling_upgrade_fails_no_io(stopped_cluster, release_directory, manager_count):
     cluster = stopped_cluster
-    install_binary(cluster, PREVIOUS_TWINBLOCK)
+    install_binary(cluster, release_directory / "twinblock")
     cluster.start(managers=manager_count, targets=4, drive_size="128M")
     cluster.create_volume("log", "1M")
     daemon = Daemon(cluster)
@@ -58,7 +58,7 @@ def test_rolling_upgrade_fails_no_io(stopped_cluster, manager_count):
     assert is_upgraded(daemon.process.pid)
     shared_history = loads[1][0]
     loads += [*start_recorders(cluster, "new"), (shared_history, shared_history.start_recorder("mixed"))]
-    append_with_previous_example(cluster, "before")
+    append_with_previous_example(cluster, release_directory, "before")
     # A crash upgrades one target before any manager.
     cluster.kill("target-2")
     cluster.start()
@@ -68,7 +68,7 @@ def test_rolling_upgrade_fails_no_io(stopped_cluster, manager_count):
     assert all(is_upgraded(cluster.get_pid(process_id)) for process_id in process_ids)
     wait_for_highest_feature_level(cluster)
     version = cluster.run("--version").stdout.split()[-1]
-    assert version != "1.1.0"
+    assert version not in ("1.1.0", "1.2.0")
     assert {target["version"] for target in cluster.get_status()["targets"]} == {version}
     cluster.kill("target-3")
     cluster.wait_until_removed("target-3", "aged")
@@ -81,7 +81,7 @@ def test_rolling_upgrade_fails_no_io(stopped_cluster, manager_count):
     check_loads(loads)
     cluster.verify_volume("aged")
     run_program(*make_fio_command(aged_uri, "--size=64M", "--bs=16k", "--rw=read"))
-    assert append_with_previous_example(cluster, "after") == [
+    assert append_with_previous_example(cluster, release_directory, "after") == [
         "0 logger: before",
         "1 logger: after",
     ]
@@ -97,16 +97,16 @@ def elect_leader(cluster, manager_id, binary_paths):
     assert cluster.get_leader() == manager_id
 
 
-def test_failures_between_the_steps_of_an_upgrade_fail_no_io(stopped_cluster):
+def test_failures_between_the_steps_of_an_upgrade_fail_no_io(stopped_cluster, release_directory):
     """A leader of each release removes and rejoins a target of each release, in turns."""
     cluster = stopped_cluster
-    cluster.binary_path = PREVIOUS_TWINBLOCK
+    cluster.binary_path = previous_path = release_directory / "twinblock"
     cluster.start(managers=3, targets=4, drive_size="128M")
     loads = start_recorders(cluster, "old")
     restart_processes(cluster, TWINBLOCK, "manager-1")
     shared_history = loads[1][0]
     loads += [*start_recorders(cluster, "new"), (shared_history, shared_history.start_recorder("mixed"))]
-    binary_paths = {"manager-1": TWINBLOCK, "manager-2": PREVIOUS_TWINBLOCK, "manager-3": PREVIOUS_TWINBLOCK}
+    binary_paths = {"manager-1": TWINBLOCK, "manager-2": previous_path, "manager-3": previous_path}
 
     def crash_target(target_id, binary_path):
         cluster.kill(target_id)
@@ -126,9 +126,9 @@ def test_failures_between_the_steps_of_an_upgrade_fail_no_io(stopped_cluster):
     ):
         elect_leader(cluster, leader_id, binary_paths)
         crash_target(upgraded_id, TWINBLOCK)
-        crash_target(outdated_id, PREVIOUS_TWINBLOCK)
+        crash_target(outdated_id, previous_path)
     crash_target("target-4", TWINBLOCK)
-    assert cluster.get_status()["feature_level"] == 2
+    assert cluster.get_status()["feature_level"] == FEATURE_LEVELS[release_directory]
     restart_processes(cluster, TWINBLOCK, "manager-2", "manager-3")
     wait_for_highest_feature_level(cluster)
     crash_target("target-1", TWINBLOCK)

@@ -12,11 +12,11 @@ class FeatureUpgradeTest : public QuorumTest {
   // Stops all processes, and rewrites the metadata as the release with `level` leaves it.
   void stop_at_level(FeatureLevel level) {
     start_with_one_group(3, 2);
-    EXPECT_EQ(get_status().feature_level(), 3);
+    EXPECT_EQ(get_status().feature_level(), 4);
     crash_manager(0);
     crash_manager(1);
     auto cluster = load_record<pb::StoredCluster>("cluster");
-    EXPECT_EQ(cluster.format_version(), 3);
+    EXPECT_EQ(cluster.format_version(), 4);
     cluster.set_format_version(to_integer(level));
     cluster.set_feature_level(to_integer(level));
     for (StubTarget& target : targets) target.crash();
@@ -30,10 +30,10 @@ class FeatureUpgradeTest : public QuorumTest {
     metadata.content["cluster"] = cluster.SerializeAsString();
   }
 
-  pb::Problem wait_for_upgrade_problem() {
+  pb::Problem wait_for_upgrade_problem(int expected_level = 2) {
     simulation.run_for(10s);
     const pb::ClusterStatus status = get_status();
-    EXPECT_EQ(status.feature_level(), 2);
+    EXPECT_EQ(status.feature_level(), expected_level);
     const auto problem =
         std::ranges::find(status.problems(), pb::PROBLEM_CAUSE_UPGRADE_INCOMPLETE, &pb::Problem::cause);
     return problem == status.problems().end() ? pb::Problem() : *problem;
@@ -54,25 +54,28 @@ TEST_P(StoredLevelTest, LevelRisesOnceEveryManagerAndTargetIsKnownToBeNew) {
   targets[0].start();
   targets[1].start();
   start_manager_process(0);
-  const pb::Problem problem = wait_for_upgrade_problem();
-  EXPECT_THAT(problem.description(), HasSubstr("feature level 2"));
+  const int level = to_integer(std::max(GetParam(), FeatureLevel::kLevel2));
+  const pb::Problem problem = wait_for_upgrade_problem(level);
+  EXPECT_THAT(problem.description(), HasSubstr(fmt::format("feature level {}", level)));
   EXPECT_THAT(problem.action(), HasSubstr("target target-3"));
   targets[2].start();
-  EXPECT_THAT(wait_for_upgrade_problem().action(), AllOf(HasSubstr(addresses[1]), Not(HasSubstr("target"))));
-  EXPECT_EQ(load_record<pb::StoredCluster>("cluster").format_version(), 2);
+  EXPECT_THAT(wait_for_upgrade_problem(level).action(),
+              AllOf(HasSubstr(addresses[1]), Not(HasSubstr("target"))));
+  EXPECT_EQ(load_record<pb::StoredCluster>("cluster").format_version(), level);
   start_manager_process(1);
   simulation.run_for(10s);
-  EXPECT_EQ(get_status().feature_level(), 3);
-  EXPECT_EQ(load_record<pb::StoredCluster>("cluster").format_version(), 3);
-  EXPECT_EQ(admin_connection->get_feature_level(), FeatureLevel::kLevel3);
+  EXPECT_EQ(get_status().feature_level(), 4);
+  EXPECT_EQ(load_record<pb::StoredCluster>("cluster").format_version(), 4);
+  EXPECT_EQ(admin_connection->get_feature_level(), FeatureLevel::kLevel4);
   EXPECT_EQ(count_voters(), 3);
   EXPECT_THAT(get_status().problems(), IsEmpty());
 }
 
 INSTANTIATE_TEST_SUITE_P(EarlierLevels, StoredLevelTest,
-                         testing::Values(FeatureLevel::kLevel1, FeatureLevel::kLevel2));
+                         testing::Values(FeatureLevel::kLevel1, FeatureLevel::kLevel2,
+                                         FeatureLevel::kLevel3));
 
-TEST_F(FeatureUpgradeTest, TargetOfThePreviousReleaseKeepsLevel2AndIsRefusedAtLevel3) {
+TEST_F(FeatureUpgradeTest, TargetOfThePreviousReleaseKeepsLevel2AndIsRefusedAtLevel4) {
   stop_at_level(FeatureLevel::kLevel2);
   targets[2].runs_previous_release = true;
   for (StubTarget& target : targets) target.start();
@@ -81,9 +84,9 @@ TEST_F(FeatureUpgradeTest, TargetOfThePreviousReleaseKeepsLevel2AndIsRefusedAtLe
   EXPECT_EQ(wait_for_upgrade_problem().action(), "upgrade and start, or remove, target target-3");
   EXPECT_EQ(get_status().shard_count(), 3);
   restart_target(targets[2], false);
-  EXPECT_EQ(get_status().feature_level(), 3);
+  EXPECT_EQ(get_status().feature_level(), 4);
   restart_target(targets[2], true);
-  EXPECT_EQ(get_status().feature_level(), 3);
+  EXPECT_EQ(get_status().feature_level(), 4);
   EXPECT_EQ(get_status().shard_count(), 2);
 }
 
