@@ -13,9 +13,10 @@ Task<Status> complete_with(Status status) { co_return status; }
 
 }  // namespace
 
-Export::Export(Environment& environment, std::unique_ptr<Attachment> attachment, uint64_t instance_id,
-               std::unique_ptr<WriteRecordStorage> storage)
+Export::Export(Environment& environment, std::string name, std::unique_ptr<Attachment> attachment,
+               uint64_t instance_id, std::unique_ptr<WriteRecordStorage> storage)
     : environment_(environment),
+      name_(std::move(name)),
       attachment_(std::move(attachment)),
       instance_id_(instance_id),
       reported_size_bytes_(get_size_bytes()),

@@ -29,10 +29,12 @@ class Export {
     std::function<Status()> save_selection;
   };
 
-  Export(Environment& environment, std::unique_ptr<Attachment> attachment, uint64_t instance_id,
+  Export(Environment& environment, std::string name, std::unique_ptr<Attachment> attachment,
+         uint64_t instance_id,
          std::unique_ptr<WriteRecordStorage> storage = std::make_unique<VolatileWriteRecordStorage>());
 
-  const std::string& get_name() const { return get_volume().name(); }
+  // The volume's name at the attach. After a rename, get_volume() has another.
+  const std::string& get_name() const { return name_; }
   const pb::VolumeRecord& get_volume() const { return attachment_->get_volume_state().volume(); }
   uint64_t get_size_bytes() const { return get_volume().size_bytes(); }
   // The logical block size of the kernel devices and the NVMe namespace.
@@ -100,6 +102,7 @@ class Export {
   void stop_io(std::string_view cause);
 
   Environment& environment_;
+  const std::string name_;
   std::unique_ptr<Attachment> attachment_;
   uint64_t instance_id_;
   uint64_t reported_size_bytes_;

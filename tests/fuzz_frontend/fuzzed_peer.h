@@ -13,8 +13,8 @@ class FuzzEnvironment final : public Environment {
   FuzzEnvironment() : Environment(1) {
     spdlog::set_level(spdlog::level::off);
     exports["volume"] = std::make_shared<Export>(
-        *this, std::make_unique<MemoryAttachment>(*this, "volume", 64 << 10, pb::ATTACHMENT_MODE_EXCLUSIVE),
-        1);
+        *this, "volume",
+        std::make_unique<MemoryAttachment>(*this, "volume", 64 << 10, pb::ATTACHMENT_MODE_EXCLUSIVE), 1);
   }
 
   TimePoint get_time() const override { return now_; }

@@ -14,6 +14,8 @@ namespace twinblock {
 // - An export that cannot continue stays listed as failed. Its device is removed, which fails the IO that the
 //   kernel holds, and no front end offers it. Only attach() replaces it, under a new instance id
 //   and a new NBD export name.
+// - An export keeps the name of its attach, also if its volume is renamed. The write records belong to the
+//   volume's UUID, so an attach under another name replaces the volume's failed export too.
 class ExportRegistry {
  public:
   enum class Origin : uint8_t { kCommandLine, kControlSocket };
@@ -61,6 +63,9 @@ class ExportRegistry {
     std::unique_ptr<KernelDevice> device;
     bool is_changing = false;
     bool is_resuming = false;
+    // Whether its saved connections of that kind may be a failed export's. See find_ambiguous_connections().
+    bool has_ambiguous_clients = false;
+    bool has_ambiguous_device = false;
     // By ExportRecord.nvme_host_ids. Empty for a host that has not connected to this process.
     std::map<std::string, std::optional<uint16_t>> nvme_controller_ids;
     std::unique_ptr<TaskScope> resizes;  // Null until the first resize.
@@ -71,6 +76,7 @@ class ExportRegistry {
 
   Status create_export(Entry& entry, std::unique_ptr<Attachment>& attachment, bool is_new_export);
   Task<Status> open_export(Entry& entry, bool preempt, std::function<bool()> is_abandoned);
+  Task<Status> remove_earlier_exports(const Entry& entry, std::string volume_uuid);
   static Status make_resuming_error(std::string_view volume_name);
   Task<Status> save_state_in_batch();
   Task<> resume_export(Entry& entry, bool is_planned_restart);
@@ -89,8 +95,10 @@ class ExportRegistry {
   void publish_export(Entry& entry);
   void handle_resize(Entry& entry);
   void hold_connections(const pb::DaemonState& state);
+  void find_ambiguous_connections();
   void resume_connections(const std::string& volume_name);
   void resume_connection(const pb::ConnectionState& state);
+  void resume_nbd_connection(Entry& entry, std::unique_ptr<Stream> stream, const pb::ConnectionState& state);
 
   Environment& environment_;
   DaemonPlatform& platform_;

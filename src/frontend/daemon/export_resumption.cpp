@@ -1,6 +1,7 @@
 // How the exports of an ExportRegistry outlive its process: the suspension before a planned restart, and the
 // resumption after any restart.
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include <algorithm>
 
@@ -43,6 +44,7 @@ Task<> ExportRegistry::resume(const pb::DaemonState& state, TimePoint deadline) 
       entry.nvme_controller_ids[host_id] = std::nullopt;
   }
   hold_connections(state);
+  find_ambiguous_connections();
   resume_connections("");  // NVMe discovery controllers have no volume.
   for (auto& [name, entry] : entries_) resumptions_.spawn(resume_export(entry, state.is_drained()));
   if (!resumptions_.is_empty()) co_await resumption_ends_.wait(deadline);
@@ -108,6 +110,28 @@ void ExportRegistry::hold_connections(const pb::DaemonState& state) {
   nvme_server_.begin_resumption(std::move(instance_ids), std::move(controller_ids));
 }
 
+// Releases 1.1.0 and 1.2.0 save a connection under the current name of its volume. So if a failed export has
+// none under its own name, they may be under that of any export that was attached later.
+void ExportRegistry::find_ambiguous_connections() {
+  for (const auto& [failed_name, failed_entry] : entries_) {
+    const pb::ExportRecord& failed = failed_entry.record;
+    if (failed.failure().empty()) continue;
+    // That name can also be the current one of another failed export's volume.
+    const bool has_own_connections =
+        std::ranges::any_of(held_connections_[failed_name], &pb::ConnectionState::has_nbd) &&
+        std::ranges::none_of(entries_, [&](const auto& other) {
+          return !other.second.record.failure().empty() &&
+                 other.second.record.attachment_id() < failed.attachment_id();
+        });
+    for (auto& [name, entry] : entries_) {
+      if (has_own_connections || entry.record.attachment_id() < failed.attachment_id()) continue;
+      entry.has_ambiguous_clients |= !failed.nbd_export_name().empty();
+      entry.has_ambiguous_device |=
+          failed.has_device_index() && contains_frontend(failed.frontends(), pb::FRONTEND_NBD_DEVICE);
+    }
+  }
+}
+
 void ExportRegistry::resume_connections(const std::string& volume_name) {
   for (pb::ConnectionState& connection : held_connections_[volume_name]) {
     resume_connection(connection);
@@ -164,6 +188,12 @@ Task<Status> ExportRegistry::resume_attachment(Entry& entry) {
                         .returns_before_fence = true};
   Result<std::unique_ptr<Attachment>> attachment = co_await node_.attach(options);
   if (!attachment.is_ok()) co_return attachment.get_status();
+  if (!record.volume_uuid().empty() &&
+      record.volume_uuid() != (*attachment)->get_volume_state().volume().uuid()) {
+    std::ignore = co_await (*attachment)->detach();
+    co_return make_error(ErrorCode::kFenced, "the name {} now belongs to another volume",
+                         record.volume_name());
+  }
   // Until its id is saved, a later process gets the same attachment, so this one must not use it (F3).
   // During the save, the export also drops the writes of exited clients, before a session can adopt them.
   for (bool is_first_attempt = true;; is_first_attempt = false) {
@@ -199,11 +229,27 @@ void ExportRegistry::resume_connection(const pb::ConnectionState& state) {
     nvme_server_.resume_connection(std::move(stream), state);
   } else if (const auto found = entries_.find(state.nbd().volume_name());
              found != entries_.end() && found->second.exported != nullptr) {
-    auto connection =
-        std::make_unique<NbdConnection>(environment_, std::move(stream), found->second.exported, state);
-    connection->restore_session(state);
-    nbd_connections_.add(std::move(connection));
+    resume_nbd_connection(found->second, std::move(stream), state);
   }
+}
+
+// F3: a connection continues only on its own export. Any other is closed, and its client reconnects by name.
+void ExportRegistry::resume_nbd_connection(Entry& entry, std::unique_ptr<Stream> stream,
+                                           const pb::ConnectionState& state) {
+  const uint64_t instance_id = state.nbd().instance_id();
+  const bool is_device = stream->get_peer_process_id() == getpid();
+  const bool is_ambiguous = is_device ? entry.has_ambiguous_device : entry.has_ambiguous_clients;
+  if (instance_id == 0 ? is_ambiguous : instance_id != entry.record.instance_id()) {
+    spdlog::warn("closing an NBD connection of export {}: it may be that of a failed export",
+                 entry.record.volume_name());
+    stream.reset();
+    record_nbd_client_loss(entry.record.volume_name(), pb::NBD_CLIENT_LOSS_INTERRUPTED);
+    if (is_device) entry.exported->report_lost_device_connection();
+    return;
+  }
+  auto connection = std::make_unique<NbdConnection>(environment_, std::move(stream), entry.exported, state);
+  connection->restore_session(state);
+  nbd_connections_.add(std::move(connection));
 }
 
 Task<> ExportRegistry::suspend(pb::DaemonState& state) {

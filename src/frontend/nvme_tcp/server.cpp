@@ -152,7 +152,8 @@ bool NvmeServer::is_repeated_reconnect(const nvme::ConnectData& data) {
 }
 
 // A host ignores the namespace of a replacement export while it has the ended one, whose identifiers are the
-// same. It removes that some time after its reconnect, and sends nothing afterwards.
+// same. It removes that some time after its reconnect, and sends nothing afterwards. After a rename the
+// replacement has another name, so each controller that has had no IO is rescanned too.
 void NvmeServer::schedule_rescans(std::string_view ended_subsystem_nqn) {
   if (!ended_subsystem_nqn.starts_with(nvme::kSubsystemNqnPrefix) ||
       rescan_deadlines_.size() >= kMaxRefusalCount)
@@ -168,7 +169,8 @@ Task<> NvmeServer::request_rescans() {
     co_await sleep_for(environment_, kRescanInterval);
     for (const auto& entry : controllers_) {
       const std::shared_ptr<NvmeController> controller = entry.second.lock();
-      if (controller != nullptr && rescan_deadlines_.contains(controller->get_state().volume_name()))
+      if (controller == nullptr) continue;
+      if (!controller->has_received_io() || rescan_deadlines_.contains(controller->get_state().volume_name()))
         controller->request_rescan();
     }
     std::erase_if(rescan_deadlines_,

@@ -19,7 +19,7 @@ class FrontendFixture : public testing::Test {
   void replace_export(pb::AttachmentMode mode) {
     auto attachment = std::make_unique<MemoryAttachment>(process, "volume", kVolumeSizeBytes, mode);
     volume = attachment.get();
-    exports["volume"] = std::make_shared<Export>(process, std::move(attachment), ++instance_count);
+    exports["volume"] = std::make_shared<Export>(process, "volume", std::move(attachment), ++instance_count);
   }
 
   void start_listener(Network::AcceptCallback callback) {
