@@ -16,6 +16,7 @@
 #include <thread>
 
 #include "base/file_descriptor.h"
+#include "frontend/device_stack.h"
 #include "frontend/nbd/nbd_device.h"
 #include "frontend/ublk/ublk_device.h"
 
@@ -93,6 +94,11 @@ Status execute_call(const pb::DeviceCall& call) {
       if (device.is_valid() && ioctl(device.get(), BLKRRPART) == 0) return {};
       return make_system_error(errno, "cannot read the partition table of " + call.partition_scan_path());
     }
+    case pb::DeviceCall::kFlushedDeviceName:
+      return flush_device_stack(call.flushed_device_name());
+    case pb::DeviceCall::kSyncFileSystems:
+      sync();
+      return {};
     default:
       return ErrorCode::kInvalidArgument;
   }

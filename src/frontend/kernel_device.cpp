@@ -2,29 +2,15 @@
 
 #include <spdlog/spdlog.h>
 
-#include <filesystem>
 #include <fstream>
 
 #include "frontend/device_helper.h"
+#include "frontend/device_stack.h"
 
 namespace twinblock {
-namespace {
-
-// A loop device, as of `mount -o offset=N`, does not claim the device or partition that it uses.
-bool has_loop_device(const std::string& device_path) {
-  std::error_code ignored_error;
-  for (const auto& device : std::filesystem::directory_iterator("/sys/block", ignored_error)) {
-    std::string backing_path;
-    std::getline(std::ifstream(device.path() / "loop/backing_file"), backing_path);
-    if (backing_path == device_path || backing_path.starts_with(device_path + 'p')) return true;
-  }
-  return false;
-}
-
-}  // namespace
 
 Task<Result<bool>> LinuxDevice::is_in_use() const {
-  if (has_loop_device(get_path())) co_return true;
+  if (!list_loop_devices(get_name()).empty()) co_return true;
   pb::DeviceCall call;
   call.set_exclusive_open_path(get_path());
   const Status status = co_await call_device_helper(environment_, std::move(call));

@@ -27,6 +27,7 @@ class SystemdNode(GuestNode):
             printf "%s\\n" "managers = {managers}" "credential = 'client.pem'" >/etc/twinblock/client.toml
             mv /run/bin/twinblock /usr/bin/
             cp /mnt/packaging/systemd/* /lib/systemd/system/
+            install -D -t /usr/libexec/twinblock /mnt/packaging/libexec/*
             cp /mnt/packaging/udev/* /lib/udev/rules.d/
             mkdir /etc/systemd/system/twinblock-.service.d
             printf "[Service]\\nStandardOutput=append:/mnt/daemon.log\\n" \\

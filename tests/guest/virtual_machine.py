@@ -98,6 +98,9 @@ class VirtualMachine:
         assert exit_status == 0, f"exit status {exit_status} from:\n{script}\n{output}"
         return output.strip()
 
+    def wait_for_exit(self) -> None:
+        self._process.wait(SCRIPT_TIMEOUT_SECONDS)
+
     def read_console(self) -> str:
         return summarize_console_log((self.exchange_directory / "console.log").read_text(errors="replace"))
 

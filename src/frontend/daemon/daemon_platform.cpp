@@ -6,6 +6,7 @@
 #include <boost/algorithm/hex.hpp>
 #include <random>
 
+#include "frontend/daemon/local_devices.h"
 #include "frontend/daemon/saved_state.h"
 #include "frontend/daemon/write_record_file.h"
 #include "frontend/nbd/nbd_device.h"
@@ -106,6 +107,14 @@ class LinuxPlatform final : public DaemonPlatform {
       return make_ublk_device(environment_, record.instance_id(), index);
     if (!contains_frontend(record.frontends(), pb::FRONTEND_NBD_DEVICE)) return nullptr;
     return make_nbd_device(environment_, nbd_connections, record.instance_id(), index);
+  }
+
+  Task<> flush_local_devices(LocalEndpoints endpoints) override {
+    return run_device_calls(environment_, make_flush_calls(endpoints));
+  }
+
+  Task<> delete_local_controllers(LocalEndpoints endpoints) override {
+    return run_device_calls(environment_, make_controller_deletions(endpoints));
   }
 
  private:

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <filesystem>
+#include <set>
 
 #include "frontend/connection.h"
 #include "frontend/kernel_device.h"
@@ -12,6 +13,13 @@ namespace twinblock {
 bool contains_frontend(const auto& frontends, pb::Frontend frontend) {
   return std::ranges::count(frontends, frontend) > 0;
 }
+
+// The ways in which this machine's kernel can have a block device of the daemon's exports.
+struct LocalEndpoints {
+  std::vector<std::string> device_paths;
+  std::set<std::string> subsystem_nqns;
+  bool has_nbd_client = false;  // It may be the kernel, after `nbd-client`.
+};
 
 class DaemonPlatform {
  public:
@@ -44,6 +52,10 @@ class DaemonPlatform {
   // Returns null if no front end of `record` is a kernel device.
   virtual std::unique_ptr<KernelDevice> make_device(const pb::ExportRecord& record,
                                                     ConnectionSet& nbd_connections) = 0;
+  // Writes the dirty data of those devices, and of the file systems on them. It may wait for any time.
+  virtual Task<> flush_local_devices(LocalEndpoints /*endpoints*/) { co_return; }
+  // Otherwise the kernel holds their IO, and with it an unmount, for as long as it tries to reconnect.
+  virtual Task<> delete_local_controllers(LocalEndpoints /*endpoints*/) { co_return; }
 };
 
 // Saves no state if `state_directory` is empty.

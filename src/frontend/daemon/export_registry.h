@@ -39,6 +39,8 @@ class ExportRegistry {
   Task<Status> attach(pb::DaemonAttachRequest request, Origin origin, std::function<bool()> is_abandoned);
   // Fails with kBusy if the export's device is mounted or an NVMe host is connected, unless `force` is set.
   Task<Status> detach(std::string volume_name, bool force);
+  // Writes the dirty data of this machine's file systems on the exports, for as long as that makes progress.
+  Task<> flush_file_systems();
   Task<Status> detach_all();
 
   // Continues the exports and connections of the previous process. Returns once all exports serve or have
@@ -85,6 +87,7 @@ class ExportRegistry {
   Task<Status> close_frontends(Entry& entry);
   Task<Status> close_export(Entry& entry);
   Task<Status> confirm_detach(const pb::ExportRecord& record);
+  LocalEndpoints get_local_endpoints() const;
   Status check_nvme_host(const Entry& entry);
   void record_nvme_use(const NvmeController& controller, bool is_in_use);
   Task<> detach_and_record_error(std::string volume_name, Status& first_error);

@@ -2,18 +2,12 @@
 
 #include <boost/algorithm/hex.hpp>
 #include <filesystem>
-#include <fstream>
 
 #include "base/address.h"
+#include "frontend/device_stack.h"
 
 namespace twinblock {
 namespace {
-
-std::string read_attribute(const std::filesystem::path& path) {
-  std::string value;
-  std::getline(std::ifstream(path), value);
-  return value;
-}
 
 bool has_address(const std::filesystem::path& directory, const HostAndPort& address) {
   const std::string fields = read_attribute(directory / "address") + ',';

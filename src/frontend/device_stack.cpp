@@ -1,0 +1,57 @@
+#include "frontend/device_stack.h"
+
+#include <fcntl.h>
+#include <linux/fs.h>
+#include <sys/ioctl.h>
+
+#include <algorithm>
+#include <fstream>
+
+#include "base/file_descriptor.h"
+
+namespace twinblock {
+
+std::string read_attribute(const std::filesystem::path& path) {
+  std::string value;
+  std::getline(std::ifstream(path), value);
+  return value;
+}
+
+std::vector<std::string> list_entry_names(const std::filesystem::path& directory) {
+  std::vector<std::string> names;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(directory, error), end; entry != end; entry.increment(error))
+    names.push_back(entry->path().filename());
+  return names;
+}
+
+std::vector<std::string> list_loop_devices(const std::string& device_name) {
+  const std::string device_path = "/dev/" + device_name;
+  std::vector<std::string> names = list_entry_names("/sys/block");
+  std::erase_if(names, [&](const std::string& name) {
+    const std::string backing_path = read_attribute("/sys/block/" + name + "/loop/backing_file");
+    return backing_path != device_path && !backing_path.starts_with(device_path + 'p');
+  });
+  return names;
+}
+
+Status flush_device_stack(const std::string& device_name) {
+  const std::string directory = "/sys/class/block/" + device_name;
+  std::vector<std::string> upper_names = list_loop_devices(device_name);
+  std::ranges::move(list_entry_names(directory + "/holders"), std::back_inserter(upper_names));
+  std::ranges::copy_if(list_entry_names(directory), std::back_inserter(upper_names),
+                       [&](const std::string& name) { return name.starts_with(device_name); });
+  Status status;
+  for (const std::string& name : upper_names) {
+    if (Status upper_status = flush_device_stack(name); status.is_ok()) status = std::move(upper_status);
+  }
+  const std::string path = "/dev/" + device_name;
+  const FileDescriptor device(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  // The paths of a multipath NVMe namespace have no device file.
+  if (!device.is_valid() && errno == ENOENT) return status;
+  // The ioctl also syncs the file system on the device, but only fsync reports a failed write.
+  if (device.is_valid() && ioctl(device.get(), BLKFLSBUF) == 0 && fsync(device.get()) == 0) return status;
+  return make_system_error(errno, "flush " + path);
+}
+
+}  // namespace twinblock
