@@ -79,8 +79,9 @@ bool needs_former_replica(const Group& group) {
 }
 
 bool holds_last_damaged_copy(const Group& group, const Drive& drive) {
-  const ReplicaAssignment& assignment = *group.find_assignment(drive.get_uuid());
-  if (!group.is_eligible(assignment) || !assignment.is_running()) return false;
+  // A dry run moves a group without adding an assignment.
+  const ReplicaAssignment* assignment = group.find_assignment(drive.get_uuid());
+  if (assignment == nullptr || !group.is_eligible(*assignment) || !assignment->is_running()) return false;
   if (has_retained_data(group, drive)) return true;
   const std::vector<const pb::UnreadableBlocks*> reports = list_member_reports(group);
   const auto own_report = std::ranges::find(reports, drive.get_uuid(), &pb::UnreadableBlocks::drive_uuid);
