@@ -10,4 +10,8 @@ namespace twinblock::manager {
 Task<Result<std::vector<Group*>>> salvage_groups(ClusterState& state, std::vector<Group*> volume_groups,
                                                  pb::SalvageVolume request, CommandExecution execution);
 
+// An operator discards or restores each of `reply.lost_ranges`, so none may include an intact block. Lists
+// the volumes of the removed ranges in `reply.unlisted_volume_names`.
+void remove_covering_ranges(ClusterState& state, pb::AdminReply& reply);
+
 }  // namespace twinblock::manager

@@ -5,6 +5,15 @@ from recovery_support import open_volume
 
 VOLUME_BYTES = 40 << 30
 STRIPE_UNIT_BYTES = 128 << 10
+MAX_LISTED_RANGE_COUNT = 65536
+
+
+def assert_incomplete_list(reply, expected_rows):
+    rows = [(entry["offset_bytes"], entry["size_bytes"]) for entry in reply["lost_ranges"]]
+    assert len(rows) == MAX_LISTED_RANGE_COUNT
+    assert rows == expected_rows[:MAX_LISTED_RANGE_COUNT]
+    assert reply["unlisted_volume_names"] == ["data"]
+    assert "the list is incomplete" in reply["message"]
 
 
 def test_reports_of_a_large_salvage_do_not_count_intact_blocks_as_lost(start_cluster):
@@ -23,14 +32,14 @@ def test_reports_of_a_large_salvage_do_not_count_intact_blocks_as_lost(start_clu
     reply = cluster.run_json("volume", "salvage", "data", *flags)
     assert f"; {VOLUME_BYTES // 2} bytes could not be proved" in reply["message"]
     assert "volume verify" in reply["message"]
-    *exact_ranges, covering_range = reply["lost_ranges"]
-    assert {entry["size_bytes"] for entry in exact_ranges} == {STRIPE_UNIT_BYTES}
-    assert covering_range["may_include_intact_blocks"]
-    assert covering_range["offset_bytes"] + covering_range["size_bytes"] == intact_offset
-
-    cluster.wait_until_healthy()
     lost_offsets = range(0, VOLUME_BYTES, 2 * STRIPE_UNIT_BYTES)
     expected_rows = [(offset, STRIPE_UNIT_BYTES) for offset in lost_offsets]
+    assert_incomplete_list(reply, expected_rows)
+
+    cluster.wait_until_healthy()
+    assert_incomplete_list(
+        cluster.run_json("volume", "salvage", "data", "--accept-unproven-blocks"), expected_rows
+    )
     lost_ranges = cluster.run_json("volume", "verify", "data")["lost_ranges"]
     assert len(lost_ranges) == len(expected_rows)
     assert [(entry["offset_bytes"], entry["size_bytes"]) for entry in lost_ranges] == expected_rows
