@@ -1,5 +1,7 @@
 #include "client/mirror/mirror_group.h"
 
+#include "protocol/drive_checksum.h"
+
 namespace twinblock {
 
 MirrorGroup::~MirrorGroup() {
@@ -18,7 +20,7 @@ void MirrorGroup::update(const pb::GroupRecord& record) {
 
   const auto previous_replicas = std::exchange(replicas_, {});
   membership_ = {.epoch = epoch};
-  serialized_record_ = record.SerializeAsString();
+  serialized_record_ = std::make_shared<const std::string>(record.SerializeAsString());
   next_poll_time_ = {};
   drive_uuids_.clear();
   for (int index = 0; index < record.replicas_size(); ++index) {
@@ -27,6 +29,7 @@ void MirrorGroup::update(const pb::GroupRecord& record) {
     connection.add_replica(replica.incarnation());
     replicas_.push_back({.connection = &connection,
                          .history = {.drive_hash = std::hash<std::string>()(replica.drive_uuid()),
+                                     .drive_checksum = compute_drive_checksum(replica.drive_uuid()),
                                      .incarnation = replica.incarnation(),
                                      .join_epoch = Epoch{replica.join_epoch()}}});
     drive_uuids_.push_back(replica.drive_uuid());

@@ -40,7 +40,8 @@ struct Membership {
 struct ReplicaHistory {
   // The highest that a read or write has returned. It is meaningful only for this drive and incarnation.
   uint64_t commit_sequence = 0;
-  size_t drive_hash = 0;  // Of its UUID.
+  size_t drive_hash = 0;        // Of its UUID.
+  uint32_t drive_checksum = 0;  // The same, as the manager computes it.
   uint64_t incarnation = 0;
   Epoch join_epoch{};
 
@@ -90,8 +91,8 @@ class MirrorGroup {
   const Membership& get_membership() const { return membership_; }
   Replica& get_replica(int index) { return replicas_[index]; }
   const std::string& get_drive_uuid(int index) const { return drive_uuids_[index]; }
-  // Of the current epoch, for the MirrorGroup of another thread.
-  const std::string& get_serialized_record() const { return serialized_record_; }
+  // Of the current epoch. Never null.
+  const std::shared_ptr<const std::string>& get_serialized_record() const { return serialized_record_; }
   Epoch get_last_salvage_epoch() const { return last_salvage_epoch_; }
   const std::vector<pb::MergeSource>& get_recent_merge_sources() const { return recent_merge_sources_; }
   const std::vector<pb::MergeSource>& get_retained_merge_sources() const { return retained_merge_sources_; }
@@ -134,7 +135,7 @@ class MirrorGroup {
   std::vector<pb::MergeSource> retained_merge_sources_;
   std::vector<uint64_t> unrepaired_volume_ids_;
   std::vector<std::string> drive_uuids_;  // Not in Replica, which each request reads.
-  std::string serialized_record_;
+  std::shared_ptr<const std::string> serialized_record_ = std::make_shared<const std::string>();
 };
 
 // The groups in use by one node. A group exists for as long as a reference to it does.

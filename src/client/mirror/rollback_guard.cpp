@@ -7,6 +7,9 @@
 //
 // The sources of recent merges cover the case in which both miss. If the record no longer lists the
 // first merge that an attachment has missed, it has no evidence, and refuses.
+//
+// Drives that have left the group cannot show a rollback, and a restore of the metadata can bring back others
+// in their place. The record must therefore also descend from the accepted one (M6).
 #include "client/mirror/rollback_guard.h"
 
 #include <spdlog/spdlog.h>
@@ -14,6 +17,7 @@
 #include "base/simulation_hooks.h"
 #include "client/mirror/replica_fan_out.h"
 #include "client/queues/shared_attachment.h"
+#include "protocol/group_lineage.h"
 
 namespace twinblock {
 
@@ -163,6 +167,7 @@ void RollbackGuard::accept_epoch() {
       known_replicas_.back().history.merge(previous.history);
   }
   accepted_epoch_ = members.epoch;
+  accepted_record_ = group_.get_serialized_record();
   last_salvage_epoch_ = group_.get_last_salvage_epoch();
   has_served_after_rollback_ = false;
   admits_io_ = true;
@@ -234,6 +239,7 @@ Task<Status> RollbackGuard::check_epoch(const EpochContext& context) {
   if (std::exchange(last_salvage_epoch_, group_.get_last_salvage_epoch()) < group_.get_last_salvage_epoch()) {
     known_replicas_.clear();
     accepted_epoch_ = last_salvage_epoch_;
+    accepted_record_ = group_.get_serialized_record();
     has_served_after_rollback_ = newest_write_.is_missing = newest_read_.is_missing = false;
   }
   check_merge_sources(group_.get_retained_merge_sources());
@@ -247,6 +253,7 @@ Task<Status> RollbackGuard::check_epoch(const EpochContext& context) {
   }
   if (!context.is_current()) co_return ErrorCode::kStaleEpoch;
   if (newest_write_.is_missing || newest_read_.is_missing || !is_first_missed_merge_listed() ||
+      !continues_accepted_history() ||
       (has_served_after_rollback_ && !is_resynchronized(are_known_blocks_unchanged))) {
     mark_coverage("c5_refused");
     spdlog::error("attachment {} refuses epoch {} of group {}: its replicas may have gone backwards",
@@ -258,6 +265,20 @@ Task<Status> RollbackGuard::check_epoch(const EpochContext& context) {
     accept_epoch();
   }
   co_return Status();
+}
+
+// The lists of a record are bounded, and an accepted epoch may have reached no replica. A complete replica
+// that still had all commits that this node has seen then proves the same.
+bool RollbackGuard::continues_accepted_history() const {
+  pb::GroupRecord record;
+  pb::GroupRecord accepted_record;
+  TWINBLOCK_CHECK(record.ParseFromString(*group_.get_serialized_record()) &&
+                  accepted_record.ParseFromString(*accepted_record_));
+  return descends_from(record, accepted_record) ||
+         std::ranges::any_of(known_replicas_, [](const KnownReplica& known) {
+           return known.was_in_sync && known.history.commit_sequence != 0 && known.has_merged_intact &&
+                  !known.has_merged_damaged;
+         });
 }
 
 // A later merge starts from the install record of that one, which the manager checks.
@@ -273,7 +294,8 @@ void RollbackGuard::check_merge_sources(const std::vector<pb::MergeSource>& sour
   for (KnownReplica& known : known_replicas_) {
     for (const pb::MergeSource& source : sources) {
       // A merge before accepted_epoch_ cannot have dropped a write that this node has seen since.
-      if (source.incarnation() != known.history.incarnation || Epoch{source.merge_epoch()} < accepted_epoch_)
+      if (source.drive_checksum() != known.history.drive_checksum ||
+          source.incarnation() != known.history.incarnation || Epoch{source.merge_epoch()} < accepted_epoch_)
         continue;
       known.has_merged_intact = source.retained_commit_sequence() >= known.history.commit_sequence;
       known.has_gone_back |= !known.has_merged_intact;

@@ -65,6 +65,7 @@ class RollbackGuard final : private MirrorGroup::EpochListener {
   Task<> verify_in_background();
   Task<Status> check_epoch(const EpochContext& context);
   void check_merge_sources(const std::vector<pb::MergeSource>& sources);
+  bool continues_accepted_history() const;
   bool is_first_missed_merge_listed() const;
   Task<Status> check_sequences(const EpochContext& context);
   // Returns whether the block still has exactly its known version.
@@ -82,6 +83,7 @@ class RollbackGuard final : private MirrorGroup::EpochListener {
   boost::container::small_vector<KnownReplica, 2> known_replicas_;
   Epoch last_salvage_epoch_{};
   Epoch accepted_epoch_{};
+  std::shared_ptr<const std::string> accepted_record_ = std::make_shared<const std::string>();  // Serialized.
   Epoch refused_epoch_{};
   bool has_served_after_rollback_ = false;  // A replica that has gone back was found in_sync.
   Semaphore verification_lock_;

@@ -6,7 +6,7 @@ bool EpochExchange::publish_record(const MirrorGroup& group) {
   const std::lock_guard lock(mutex_);
   if (group.get_membership().epoch <= record_epoch_) return false;
   record_epoch_ = group.get_membership().epoch;
-  serialized_record_ = group.get_serialized_record();
+  serialized_record_ = *group.get_serialized_record();
   return true;
 }
 

@@ -18,10 +18,12 @@ constexpr int kMaxRecentMergeSourceCount = 32;
 void add_merge_source(EpochDraft& draft, const ReplicaAssignment& assignment) {
   auto& sources = *draft.record.mutable_recent_merge_sources();
   const uint64_t incarnation = get_serving_incarnation(draft.group, assignment);
+  const uint32_t drive_checksum = compute_drive_checksum(assignment.drive->get_uuid());
   // A repeated merge inherits the damage of the interrupted one. The damage of a completed merge keeps its
   // own entry, because it concerns only clients that have accepted no later epoch.
-  const auto previous =
-      std::ranges::find(sources.rbegin(), sources.rend(), incarnation, &pb::MergeSource::incarnation);
+  const auto previous = std::find_if(sources.rbegin(), sources.rend(), [&](const pb::MergeSource& source) {
+    return source.drive_checksum() == drive_checksum && source.incarnation() == incarnation;
+  });
   const bool is_first_attempt = draft.group.get_active().phase() == pb::GROUP_PHASE_SERVING;
   pb::MergeSource source;
   if (previous != sources.rend() && (!is_first_attempt || previous->damaged_commit_sequence() == 0)) {
@@ -30,7 +32,7 @@ void add_merge_source(EpochDraft& draft, const ReplicaAssignment& assignment) {
   }
   if (sources.size() >= kMaxRecentMergeSourceCount) remove_oldest_merge_source(draft.record);
   source.set_incarnation(incarnation);
-  source.set_drive_checksum(compute_drive_checksum(assignment.drive->get_uuid()));
+  source.set_drive_checksum(drive_checksum);
   source.clear_absent_attachment_mask();
   source.set_merge_epoch(draft.record.epoch());
   source.set_has_current_pages(is_witnessed(*assignment.drive, incarnation));

@@ -2,6 +2,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "manager/metadata.pb.h"
+#include "protocol/drive_checksum.h"
 #include "unit/client/client_fixture.h"
 
 namespace twinblock {
@@ -424,9 +425,10 @@ class EarlierDamageTest : public RollbackTest {
     pb::StoredGroup group;
     EXPECT_TRUE(group.ParseFromString(encoded_group));
     pb::MergeSource& source = *group.mutable_active()->add_recent_merge_sources();
-    source.set_incarnation(std::ranges::find(group.active().replicas(), mirrors_[1]->process.get_name(),
-                                             &pb::Replica::target_name)
-                               ->incarnation());
+    const pb::Replica& replica = *std::ranges::find(
+        group.active().replicas(), mirrors_[1]->process.get_name(), &pb::Replica::target_name);
+    source.set_drive_checksum(compute_drive_checksum(replica.drive_uuid()));
+    source.set_incarnation(replica.incarnation());
     source.set_retained_commit_sequence(UINT64_MAX);
     source.set_merge_epoch(group.active().epoch() + epoch_offset);
     source.set_damaged_commit_sequence(1);
