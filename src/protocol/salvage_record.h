@@ -27,6 +27,11 @@ inline uint32_t get_first_unfenced_epoch(const pb::FenceHistory& history, uint64
   return epoch;
 }
 
+// R5. Only such a salvage replaces the blocks that it cannot prove, and so ends the history of its group.
+inline bool is_requested_salvage(const pb::GroupRecord& group) {
+  return group.phase() == pb::GROUP_PHASE_SALVAGING && !group.is_automatic_salvage();
+}
+
 // R10
 inline bool is_map_repair(const pb::GroupRecord& group) {
   return group.is_automatic_salvage() && std::ranges::any_of(group.replicas(), &pb::Replica::has_damaged_map);

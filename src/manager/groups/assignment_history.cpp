@@ -41,7 +41,7 @@ void update_history(const Group& group, const pb::GroupRecord& next, const Repli
     stored.set_last_in_sync_serving_epoch(has_served ? group.get_active().epoch() : 0);
   } else if (group.get_active().phase() == pb::GROUP_PHASE_SALVAGING) {
     if (is_complete_former_replica(group, assignment)) stored.set_complete_through_epoch(next.epoch() - 1);
-    if (next.phase() != pb::GROUP_PHASE_SALVAGING && !is_map_repair(group.get_active()))
+    if (next.phase() != pb::GROUP_PHASE_SALVAGING && is_requested_salvage(group.get_active()))
       stored.set_complete_through_epoch(0);
   } else if (!group.acknowledges_writes() && !is_map_repair(next) && stored.complete_through_epoch() != 0 &&
              stored.complete_through_epoch() + 1 == group.get_active().epoch()) {

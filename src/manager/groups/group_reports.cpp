@@ -85,7 +85,7 @@ void GroupReconciler::handle_update_result(const Shard& shard, const pb::TargetU
   }
   for (const pb::ReplicaWrites& writes : result.mirrored_writes()) {
     visit_assignments(shard, writes.replica().group_id(), [&](Group& group, ReplicaAssignment& assignment) {
-      if (assignment.is_member())
+      if (are_mirrored_writes_current(group, assignment))
         add_mirrored_writes(state_.edit_group(group).mirrored_writes, writes.ranges());
     });
   }

@@ -61,6 +61,7 @@ void ClientTest::start_target(Target& target, const std::shared_ptr<sim::Disk>& 
                                      .incarnation = simulation_.get_random()(),
                                      .listen_address = name + ":7100",
                                      .manager_addresses = {kManagerAddress},
+                                     .commit_counters = target.commit_counters,
                                      .format_blank_drives = true}));
 }
 

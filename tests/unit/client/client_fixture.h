@@ -26,6 +26,7 @@ class ClientTest : public testing::Test {
     sim::Process& process;
     std::shared_ptr<sim::Disk> disk;
     std::unique_ptr<TargetShard> shard;
+    CommitCounters* commit_counters = nullptr;  // Without them, each restart is a reboot.
   };
   struct Client {
     sim::Process& process;
