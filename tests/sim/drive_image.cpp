@@ -37,6 +37,12 @@ class Inspection {
     return simulation_.run_task(read_blocks(blocks));
   }
 
+  uint64_t count_invalid_slots() {
+    const auto store =
+        simulation_.run_task(open_block_store(process_, *drive_, {.should_verify_references = true}));
+    return store.is_ok() ? (*store)->get_statistics().invalid_slot_count : 0;
+  }
+
   std::optional<uint64_t> find_last_read_offset(const BlockRange& block, ReadMode mode) {
     const auto store = simulation_.run_task(open_block_store(process_, *drive_, {}));
     if (!store.is_ok()) return std::nullopt;
@@ -111,6 +117,10 @@ DriveImage read_drive_image(const Disk& disk, std::span<const BlockRange> blocks
 
 std::string read_drive_uuid(const Disk& disk, Disk::PowerLoss mode) {
   return Inspection(disk, mode).read_uuid();
+}
+
+uint64_t count_invalid_slots(const Disk& disk) {
+  return Inspection(disk, Disk::PowerLoss::kKeepAll).count_invalid_slots();
 }
 
 std::optional<uint64_t> find_map_page(const Disk& disk, const BlockRange& block) {

@@ -35,6 +35,8 @@ DriveImage read_drive_image(const Disk& disk, std::span<const BlockRange> blocks
                             Disk::PowerLoss power_loss = Disk::PowerLoss::kKeepAll);
 // Empty if `disk` has no readable superblock.
 std::string read_drive_uuid(const Disk& disk, Disk::PowerLoss mode = Disk::PowerLoss::kKeepAll);
+// How many slots have two references after the replay, or are free although they have one.
+uint64_t count_invalid_slots(const Disk& disk);
 // The offset of the page that a metadata read of `block` loads, if there is one.
 std::optional<uint64_t> find_map_page(const Disk& disk, const BlockRange& block);
 // Precondition: `block` has intact data.

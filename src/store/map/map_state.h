@@ -16,6 +16,7 @@ struct StoreCounters {
   uint64_t space_wait_count = 0;
   uint64_t damaged_block_count = 0;
   uint64_t damaged_page_count = 0;
+  uint64_t invalid_slot_count = 0;
 };
 
 struct MapState {

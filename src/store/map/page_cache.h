@@ -9,6 +9,16 @@
 
 namespace twinblock::store {
 
+// The sector of a page and a part of its checksum. If two leaves share a slot (see reference_verifier.h), the
+// page of one must not stand in for the other.
+enum class PageKey : uint64_t {};
+
+constexpr uint64_t kPageKeyChecksumMask = (1 << 24) - 1;
+
+inline PageKey get_page_key(const Leaf& leaf) {
+  return PageKey{uint64_t{leaf.sector} << 24 | (leaf.checksum & kPageKeyChecksumMask)};
+}
+
 class PageCache {
  public:
   explicit PageCache(uint64_t size_bytes) : capacity_(std::max<uint64_t>(size_bytes / kBlockSize, 1)) {}
@@ -17,8 +27,8 @@ class PageCache {
   uint64_t get_capacity() const { return capacity_; }
 
   // Returns an empty span on a miss. The result is valid until the cache changes.
-  std::span<const HashedEntry> find(Sector sector) {
-    const auto found = pages_.find(sector);
+  std::span<const HashedEntry> find(PageKey key) {
+    const auto found = pages_.find(key);
     if (found == pages_.end()) return {};
     Page& page = *found->second;
     page.unlink();
@@ -27,19 +37,19 @@ class PageCache {
   }
 
   // Returns the cached copy.
-  std::span<const HashedEntry> insert(Sector sector, std::span<const HashedEntry> extents) {
-    erase(sector);
-    if (pages_.size() == capacity_) erase(use_order_.front().sector);
+  std::span<const HashedEntry> insert(PageKey key, std::span<const HashedEntry> extents) {
+    erase(key);
+    if (pages_.size() == capacity_) erase(use_order_.front().key);
     std::unique_ptr<Page> page = spare_page_ ? std::move(spare_page_) : std::make_unique<Page>();
-    page->sector = sector;
+    page->key = key;
     page->extent_count = extents.size();
     std::ranges::copy(extents, page->extents.begin());
     use_order_.push_back(*page);
-    return {pages_.emplace(sector, std::move(page)).first->second->extents.data(), extents.size()};
+    return {pages_.emplace(key, std::move(page)).first->second->extents.data(), extents.size()};
   }
 
-  void erase(Sector sector) {
-    const auto found = pages_.find(sector);
+  void erase(PageKey key) {
+    const auto found = pages_.find(key);
     if (found == pages_.end()) return;
     spare_page_ = std::move(found->second);
     spare_page_->unlink();
@@ -48,14 +58,14 @@ class PageCache {
 
  private:
   struct Page : AutoUnlinkHook {
-    Sector sector{};
+    PageKey key{};
     uint32_t extent_count = 0;
     std::array<HashedEntry, kEntriesPerPage> extents;
   };
 
   const uint64_t capacity_;
   IntrusiveList<Page> use_order_;
-  boost::unordered_flat_map<Sector, std::unique_ptr<Page>> pages_;
+  boost::unordered_flat_map<PageKey, std::unique_ptr<Page>> pages_;
   std::unique_ptr<Page> spare_page_;  // A checkpoint replaces each page that it reads, in the same memory.
 };
 

@@ -21,14 +21,14 @@ Task<> PageReader::load_pages(SegmentId segment, std::vector<Leaf> leaves) {
   }
   for (size_t index = leaves.size(); index-- > 0;) {
     const Leaf& leaf = leaves[index];
-    if (retained_pages_.contains(leaf.get_sector())) continue;
+    if (retained_pages_.contains(get_page_key(leaf))) continue;
     if (!pages[index].extents.empty() && !is_damaged(leaf)) {
-      cache_.insert(leaf.get_sector(), pages[index].extents);
+      cache_.insert(get_page_key(leaf), pages[index].extents);
       continue;
     }
     const BlockRange range{segment, static_cast<uint32_t>(leaf.first_block),
                            static_cast<uint32_t>(leaf.end_block - leaf.first_block)};
-    if (drive_.get_failure().is_ok() && damaged_sectors_.insert(leaf.get_sector()).second) {
+    if (drive_.get_failure().is_ok() && damaged_pages_.insert(get_page_key(leaf)).second) {
       mark_coverage("store_map_page_damaged");
       spdlog::error("drive {}: the map page at offset {} is damaged; {} blocks of volume {} are suspect",
                     drive_.get_path(), get_offset_bytes(leaf.get_sector()), range.block_count,
@@ -37,7 +37,7 @@ Task<> PageReader::load_pages(SegmentId segment, std::vector<Leaf> leaves) {
     }
     const HashedEntry suspect{
         MapEntry::from_run(encode_lost_page({range.first_block, range.block_count, leaf.digest}))};
-    cache_.insert(leaf.get_sector(), {&suspect, 1});
+    cache_.insert(get_page_key(leaf), {&suspect, 1});
   }
 }
 
@@ -59,14 +59,19 @@ Task<bool> PageReader::verify_cached_page(Leaf leaf) {
   if ((co_await reread_page(leaf)).is_intact || needs_rewrite(leaf)) co_return true;
   spdlog::warn("drive {}: the map page at offset {} is damaged, and is rewritten from memory",
                drive_.get_path(), get_offset_bytes(leaf.get_sector()));
-  retained_pages_.emplace(leaf.get_sector(), std::move(extents));
+  retained_pages_.emplace(get_page_key(leaf), std::move(extents));
   co_return false;
 }
 
 void PageReader::add_written_page(const Leaf& leaf, std::span<const HashedEntry> extents) {
-  damaged_sectors_.erase(leaf.get_sector());
-  retained_pages_.erase(leaf.get_sector());
-  cache_.insert(leaf.get_sector(), extents);
+  const uint64_t key = to_integer(get_page_key(leaf));
+  const auto erase_earlier_pages = [key](auto& pages) {
+    pages.erase(pages.lower_bound(PageKey{key & ~kPageKeyChecksumMask}),
+                pages.upper_bound(PageKey{key | kPageKeyChecksumMask}));
+  };
+  erase_earlier_pages(damaged_pages_);
+  erase_earlier_pages(retained_pages_);
+  cache_.insert(get_page_key(leaf), extents);
 }
 
 }  // namespace twinblock::store

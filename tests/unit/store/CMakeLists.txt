@@ -10,7 +10,8 @@ endforeach()
 set_source_files_properties(stored_images.cpp PROPERTIES COMPILE_DEFINITIONS
                             IMAGE_DIRECTORY="${CMAKE_CURRENT_BINARY_DIR}/images")
 
-# Only compiled here, so that it keeps up with the harness.
-add_library(drive_image_writer OBJECT ${PROJECT_SOURCE_DIR}/tests/fixtures/drives/write_images.cpp)
+# Only compiled here, so that they keep up with the harness.
+add_library(drive_image_writer OBJECT ${PROJECT_SOURCE_DIR}/tests/fixtures/drives/write_images.cpp
+                                      ${PROJECT_SOURCE_DIR}/tests/fixtures/drives/write_shared_slot_images.cpp)
 target_include_directories(drive_image_writer PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(drive_image_writer PRIVATE twinblock_store twinblock_sim_environment GTest::gtest)

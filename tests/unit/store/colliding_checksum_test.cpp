@@ -4,17 +4,6 @@
 namespace twinblock {
 namespace {
 
-WriteRequest make_colliding_write(uint32_t block_count, uint64_t version) {
-  WriteRequest request(0, block_count, version);
-  for (uint32_t index = 0; index < block_count; ++index) {
-    const auto block = MutableByteSpan(request.data).subspan(size_t{index} * kBlockSize, kBlockSize);
-    const uint32_t checksum = compute_crc32c(block.first(kBlockSize - sizeof(uint32_t)));
-    std::ranges::copy(get_object_bytes(checksum), block.last(sizeof(checksum)).begin());
-    request.runs[index].checksum = compute_crc32c(block);
-  }
-  return request;
-}
-
 // Puts a block of another write where the drive should have `block` of `request`.
 void replace_block(sim::Disk& disk, const WriteRequest& request, uint32_t block) {
   const ByteSpan content = ByteSpan(request.data).subspan(size_t{block} * kBlockSize, kBlockSize);

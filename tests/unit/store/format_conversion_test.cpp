@@ -38,6 +38,7 @@ class FormatConversionTest : public testing::TestWithParam<std::string_view>, pu
     EXPECT_EQ(read_superblock().format_version, store::kFormatVersion);
     EXPECT_TRUE(read_superblock().generation == 0 || read_superblock().get_checkpoint_copy_count() == 2);
     EXPECT_EQ(store->get_statistics().discarded_record_count, 0U);
+    EXPECT_EQ(store->get_statistics().invalid_slot_count, 0U);
     check_content();
   }
 

@@ -61,6 +61,7 @@ void run_overload(uint64_t seed, bool has_single_unit_records = false) {
     RC_ASSERT(harness.store->get_statistics().failure.is_ok());
     tasks.cancel_all();
     if (is_interrupted) harness.restart();
+    RC_ASSERT(count_invalid_slots(*harness.disk) == 0U);
   }
 
   RC_ASSERT(harness.simulation.run_task(harness.store->delete_segments(GroupId{1}, {})).is_ok());

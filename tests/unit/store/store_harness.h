@@ -57,6 +57,18 @@ struct WriteRequest {
   Buffer data;
 };
 
+// Each block ends with its own CRC32C, so all have the same one.
+inline WriteRequest make_colliding_write(uint32_t block_count, uint64_t version) {
+  WriteRequest request(0, block_count, version);
+  for (uint32_t index = 0; index < block_count; ++index) {
+    const auto block = MutableByteSpan(request.data).subspan(size_t{index} * kBlockSize, kBlockSize);
+    const uint32_t checksum = compute_crc32c(block.first(kBlockSize - sizeof(uint32_t)));
+    std::ranges::copy(get_object_bytes(checksum), block.last(sizeof(checksum)).begin());
+    request.runs[index].checksum = compute_crc32c(block);
+  }
+  return request;
+}
+
 // Flips a bit wherever a sector of the disk starts with `prefix`, and returns how often.
 inline int corrupt_sectors(sim::Disk& disk, ByteSpan prefix, size_t skipped_bytes = 0) {
   int count = 0;
@@ -94,6 +106,20 @@ inline int corrupt_map_page(sim::Disk& disk, uint32_t first_block) {
   const BlockRun run = WriteRequest(first_block, 1, 10).runs[0];
   const store::MapEntry extent = store::MapEntry::from_run(run);
   return corrupt_sectors(disk, get_object_bytes(extent).subspan(8), 8);
+}
+
+// Opens a copy of `disk`. Returns how many slots have two references, or are free although they have one.
+inline uint64_t count_invalid_slots(const sim::Disk& disk) {
+  sim::Simulation simulation;
+  sim::Process& process = simulation.add_process("verifier");
+  const auto copy = std::make_shared<sim::Disk>(disk);
+  copy->faults = {};
+  copy->write_observer = {};
+  const std::unique_ptr<Drive> drive = copy->open(process);
+  const auto store =
+      simulation.run_task(open_block_store(process, *drive, {.should_verify_references = true}));
+  EXPECT_TRUE(store.is_ok()) << store.get_status().get_message();
+  return store.is_ok() ? (*store)->get_statistics().invalid_slot_count : 0;
 }
 
 class StoreHarness {

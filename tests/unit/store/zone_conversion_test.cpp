@@ -27,6 +27,7 @@ TEST(ZoneConversionTest, PowerLossInTheFirstCheckpointsOfAnUpgradeLosesNoBlock) 
     harness.restart();
     image_load.overwrite_blocks(harness, 400);
     harness.simulation.run_for(5s);
+    EXPECT_EQ(count_invalid_slots(*harness.disk), 0U);
     EXPECT_EQ(image_load.list_damaged_blocks(harness), std::vector<uint32_t>());
   }
 }
