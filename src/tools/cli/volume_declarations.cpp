@@ -6,6 +6,7 @@
 #include <set>
 
 #include "base/ids.h"
+#include "base/quoted_text.h"
 #include "base/size.h"
 #include "config/toml_reader.h"
 #include "protocol/fence_timeout.h"
@@ -63,6 +64,8 @@ void read_limits(TomlReader& reader, pb::UpdateVolume& settings) {
     settings.set_fence_timeout_seconds(timeout->count());
 }
 
+std::string get_label_key(const std::string& label) { return label.substr(0, label.find('=')); }
+
 void read_access_and_labels(TomlReader& reader, VolumeDeclaration& declaration) {
   pb::UpdateVolume& settings = declaration.settings;
   bool is_protected = false;
@@ -75,16 +78,20 @@ void read_access_and_labels(TomlReader& reader, VolumeDeclaration& declaration) 
     settings.mutable_allowed_nodes()->mutable_node_names()->Assign(node_names.begin(), node_names.end());
   std::vector<std::string> texts;
   reader.read_string_set("labels", texts, validate_label);
+  for (std::set<std::string> keys; const std::string& text : texts) {
+    if (!keys.insert(get_label_key(text)).second)
+      reader.reject_key("labels", fmt::format("the key {} has two values", quote_text(get_label_key(text))));
+  }
   const Result<Labels> labels = change_labels({}, {texts.begin(), texts.end()});
   declaration.has_labels = check_key(reader, "labels", labels.get_status());
   if (labels.is_ok()) *settings.mutable_labels() = *labels;
 }
 
-std::string format_set(const StringList& list) {
-  return fmt::format("[{}]", fmt::join(std::set<std::string>(list.begin(), list.end()), ", "));
+std::string format_set(StringList list) {
+  std::ranges::sort(list);
+  list.erase(std::ranges::unique(list).begin(), list.end());
+  return fmt::format("[{}]", format_list(list, ", "));
 }
-
-std::string get_label_key(const std::string& label) { return label.substr(0, label.find('=')); }
 
 Status check_update_is_possible(const VolumeDeclaration& declaration, const pb::VolumeSummary& volume) {
   if (!volume.has_settings())
@@ -103,6 +110,13 @@ Status check_update_is_possible(const VolumeDeclaration& declaration, const pb::
 }
 
 }  // namespace
+
+std::string format_list(const StringList& list, std::string_view separator) {
+  std::vector<std::string> texts;
+  for (const std::string& text : list)
+    texts.push_back(text.find_first_of(",\"") == std::string::npos ? text : quote_text(text));
+  return fmt::to_string(fmt::join(texts, separator));
+}
 
 Result<std::vector<VolumeDeclaration>> load_volume_declarations(const std::string& path) {
   TomlReader reader(path, kMaxFileSizeMib);

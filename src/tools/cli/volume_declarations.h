@@ -24,6 +24,11 @@ struct VolumeChange {
   std::vector<std::string> differences;  // Such as "copies: 2 -> 3". Empty if the volume matches.
 };
 
+// Quotes the entries with a comma or a quotation mark, so that different lists give different texts.
+// Precondition: `separator` starts with a comma.
+std::string format_list(const google::protobuf::RepeatedPtrField<std::string>& list,
+                        std::string_view separator);
+
 Result<std::vector<VolumeDeclaration>> load_volume_declarations(const std::string& path);
 VolumeChange plan_creation(const VolumeDeclaration& declaration);
 // Fails if a manager of an earlier release has ignored a setting.
