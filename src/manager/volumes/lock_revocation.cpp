@@ -12,7 +12,9 @@ constexpr Duration kHolderSilenceLimit = 1100ms;  // A node sends a ping every s
 // A revocation can fail the update of a running holder, so the manager must have lost contact too.
 bool has_holder_stopped(const ClusterState& state, const Attachment& holder, bool is_disconnected) {
   if (is_disconnected && holder.was_disconnected) return true;
-  return state.get_time() - get_last_session_contact(holder) >= kHolderSilenceLimit && !state.is_suspicious();
+  // Other writers time out within a suspicion, so the silence only counts from its start.
+  return state.get_time() - std::max(get_last_session_contact(holder), state.last_suspicion_time) >=
+         kHolderSilenceLimit;
 }
 
 }  // namespace
