@@ -26,8 +26,6 @@ struct Options {
   double aging_pass_count = 1;
   double measured_pass_count = 0.2;
   double writes_per_second = 10'000;
-  bool has_single_unit_records = false;
-  bool has_ordered_commits = false;
 };
 
 double to_seconds(Duration duration) { return duration / 1.0s; }
@@ -219,9 +217,7 @@ class ScaleBenchmark {
   const double scale_ = kFullDriveBytes / static_cast<double>(options_.drive_size_bytes);
   const StoreOptions store_options_{
       .cache_size_bytes = std::max<uint64_t>(std::llround(kFullCacheBytes / scale_), 256 << 10),
-      .write_unit_bytes = options_.write_unit_bytes,
-      .has_single_unit_records = options_.has_single_unit_records,
-      .has_ordered_commits = options_.has_ordered_commits};
+      .write_unit_bytes = options_.write_unit_bytes};
   const uint64_t segment_block_count_ = options_.drive_size_bytes / kBlockSize * options_.fill_percent / 100 /
                                         kSegmentCount / kLargeWriteBlockCount * kLargeWriteBlockCount;
   const std::vector<std::byte> zeros_{size_t{kLargeWriteBlockCount} * kBlockSize};
@@ -255,8 +251,6 @@ int main(int argument_count, char** arguments) {
       ->check(CLI::PositiveNumber);
   app.add_option("--rate", options.writes_per_second, "Writes per second of the open loop")
       ->check(CLI::PositiveNumber);
-  app.add_flag("--single-unit-records", options.has_single_unit_records);
-  app.add_flag("--ordered-commits", options.has_ordered_commits);
   CLI11_PARSE(app, argument_count, arguments);
 
   twinblock::VirtualTimeEnvironment environment;

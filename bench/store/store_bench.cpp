@@ -317,7 +317,6 @@ int main(int argument_count, char** arguments) {
   app.add_option("--seconds", options.seconds)->check(CLI::PositiveNumber);
   app.add_option("--log-size", options.store.log_size_bytes)->transform(size_parser);
   app.add_option("--cache-size", options.store.cache_size_bytes)->transform(size_parser);
-  app.add_flag("--ordered-commits", options.store.has_ordered_commits);
   CLI11_PARSE(app, argument_count, arguments);
 
   auto loop = twinblock::create_uring_environment();

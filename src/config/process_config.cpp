@@ -66,6 +66,14 @@ void read_target_addresses(TomlReader& reader, TargetConfig& config) {
     reader.reject_key("listen", fmt::format("{} shards need as many consecutive ports", config.shard_count));
 }
 
+// The other value could return old data after faults that the default survives.
+void read_retired_option(TomlReader& reader, const std::string& key, bool default_value) {
+  bool value = default_value;
+  reader.read_boolean(key, value);
+  if (value != default_value)
+    reader.warn_about_key(key, fmt::format("{} has no effect since release 1.3.0; remove the line", value));
+}
+
 }  // namespace
 
 Status validate_etcd_url(const std::string& endpoint) {
@@ -126,8 +134,8 @@ Result<TargetConfig> load_target_config(const std::string& path) {
   reader.read_boolean("model_nvme_timing", config.model_nvme_timing);
   reader.read_size("log_size", config.log_size_bytes);
   reader.read_size("cache_size", config.cache_size_bytes);
-  reader.read_boolean("single_unit_records", config.has_single_unit_records);
-  reader.read_boolean("ordered_commits", config.has_ordered_commits);
+  read_retired_option(reader, "single_unit_records", false);
+  read_retired_option(reader, "ordered_commits", true);
   reader.read_integer("scrub_period_seconds", config.scrub_period_seconds, 1, kMaxScrubPeriodSeconds);
   reader.read_integer("max_recovery_mib_per_second", config.max_recovery_mib_per_second, 1, 1 << 16);
   TWINBLOCK_RETURN_IF_ERROR(reader.finish());

@@ -56,10 +56,6 @@ struct TargetConfig {
   bool model_nvme_timing = false;
   uint64_t log_size_bytes = 0;
   uint64_t cache_size_bytes = 0;
-  bool has_single_unit_records = false;  // See StoreOptions.
-  // Unordered commits save a round trip to the drive, but cost a read and CPU time for each block. Choose
-  // them if the shards have idle time (journal/decisions/one-round-trip.md).
-  bool has_ordered_commits = true;
   uint32_t scrub_period_seconds = 7 * 24 * 3600;
   uint32_t max_recovery_mib_per_second = 4096;  // Per drive.
 };

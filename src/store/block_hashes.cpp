@@ -68,10 +68,6 @@ void append_hash_entries(std::span<const uint32_t> hashes, std::vector<LogEntry>
   }
 }
 
-LogEntry make_previous_hash_entry(const SectorHashes& hashes) {
-  return encode_hashes(kPreviousHashGroupId, hashes);
-}
-
 std::vector<SectorHashes> list_previous_hashes(std::span<const LogEntry> entries) {
   std::vector<SectorHashes> hashes;
   for (size_t index = 0; index < entries.size(); index += get_entry_length(entries[index])) {

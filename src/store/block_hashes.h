@@ -24,9 +24,8 @@ SectorHashes compute_sector_hashes(ByteSpan block);
 bool is_block_intact(ByteSpan block, const HashedEntry& extent);
 bool is_hash_entry(const LogEntry& entry);
 void append_hash_entries(std::span<const uint32_t> hashes, std::vector<LogEntry>& entries);
-// One such entry for each data block of a record has the previous hashes of its sectors. See
-// previous_hashes.h.
-LogEntry make_previous_hash_entry(const SectorHashes& hashes);
+// R7: release 1.2.0 could write a record together with its data. One such entry for each data block then has
+// the previous hashes of its sectors, which tell an unwritten sector from a damaged one.
 std::vector<SectorHashes> list_previous_hashes(std::span<const LogEntry> entries);
 // The extents with data that `entries` write, in order. The record of an earlier release has no hashes.
 std::vector<HashedEntry> list_data_extents(std::span<const LogEntry> entries);

@@ -29,7 +29,6 @@ class LogReader {
     bool is_last_record_required = false;
     const auto apply_last_record = [&] {
       is_last_record_required = last->is_from_successor;
-      end.unrepeated_entries = last->is_single_unit ? last->entries : std::vector<LogEntry>();
       return apply(*last);
     };
     while (true) {
@@ -55,7 +54,6 @@ class LogReader {
         // may be the only copy of its predecessor.
         const bool is_interrupted = data.has_unwritten_sector && !end.has_unknown_tail &&
                                     !reader.has_found_partial_record() && !is_last_record_required;
-        if (is_interrupted) mark_coverage("store_interrupted_data");
         if (is_interrupted || reader.is_commit_incomplete(last->header.record_sequence)) {
           end.position = last_position;
           co_return end;

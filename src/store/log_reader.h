@@ -14,7 +14,6 @@ struct LogEnd {
   bool detects_interrupted_commits = false;
   std::optional<TornRecord> torn_record;  // Before `position`. The superblock lacks it, but has room for it.
   bool has_degraded_record = false;
-  std::vector<LogEntry> unrepeated_entries;  // Of a single-unit record just before `position`.
 };
 
 // Calls `apply` for each record after the checkpoint whose entries are intact, and makes those records

@@ -2,8 +2,8 @@
 // before the log reaches it. So a sector that a power loss has left unwritten is intact and older, and a
 // damaged one is neither.
 //
-// Each copy of a record normally has its own write units. In a single-unit record they share one, and the
-// next record, which follows in the same zone, repeats its entries.
+// Each copy of a record has its own write units. In a single-unit record of release 1.2.0 they share one, and
+// the next record of that release, which follows in the same zone, repeats its entries.
 #pragma once
 
 #include "store/disk_format.h"

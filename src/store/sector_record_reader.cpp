@@ -99,7 +99,6 @@ class SectorRecordReader final : public RecordReader {
     std::optional<LogRecord> successor =
         decode_loaded_record(offset_bytes + kBlockSize, position.record_sequence + 1);
     if (!successor || successor->repeated_entries.empty()) return std::nullopt;
-    mark_coverage("store_repeated_record");
     return LogRecord{.header = {.next_zone = successor->header.next_zone,
                                 .record_sequence = position.record_sequence,
                                 .commit_sequence = position.commit_sequence + 1,

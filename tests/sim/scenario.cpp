@@ -70,9 +70,6 @@ Scenario draw_scenario(Random& random, bool destroys_data) {
   // The small sizes cause frequent checkpoints and metadata reads.
   scenario.store = {.log_size_bytes = choose_value<uint64_t>(random, {0, 256 << 10}),
                     .cache_size_bytes = choose_value<uint64_t>(random, {0, 4096})};
-  Random commit_random{Random(random)()};
-  scenario.store.has_single_unit_records = draw_boolean(commit_random);
-  scenario.store.has_ordered_commits = draw_boolean(commit_random, 0.1);
   scenario.groups_per_volume = choose_value(random, {1, 1, 2, 3});
   scenario.alignment_bytes = choose_value(random, {512, 4096});
   scenario.damage_scope =

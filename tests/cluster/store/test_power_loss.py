@@ -1,6 +1,5 @@
 """Every target loses power under load, on drives that drop what was not synced."""
 
-import os
 import time
 
 import pytest
@@ -12,7 +11,6 @@ from harness.machine import wait_until
 from harness.media import erase_cluster
 from maintenance_support import get_config_path
 from operations_support import edit_config, scrape_metrics
-from recovery_support import MIB
 
 SINGLE_UNIT_FLAG_OFFSET = 46
 
@@ -42,26 +40,16 @@ def test_acknowledged_writes_survive_a_site_power_loss(start_cluster, request, i
         assert report["operations"] > (round_index + 1) * (history.block_count + 8)
 
 
-@pytest.mark.parametrize("has_ordered_commits, has_single_unit_records", [(False, True), (True, False)])
-def test_small_commits_survive_a_site_reboot(
-    start_cluster, request, has_ordered_commits, has_single_unit_records
-):
+@pytest.mark.parametrize("has_retired_options", [True, False])
+def test_small_commits_survive_a_site_reboot(start_cluster, request, has_retired_options):
     cluster = start_cluster(targets=2, drive_size="32M")
     target_ids = cluster.list_process_ids("target")
     erase_cluster(cluster)
     drives = [VolatileCacheDrive(cluster, target_id, 4096) for target_id in target_ids]
     for target_id, drive in zip(target_ids, drives):
         request.addfinalizer(drive.detach_device)
-        edit_config(
-            get_config_path(cluster, target_id),
-            ordered_commits=has_ordered_commits,
-            single_unit_records=has_single_unit_records,
-        )
-        # A write over zeros is always ordered.
-        with open(cluster.get_drive_path(target_id), "r+b") as file:
-            file.seek(MIB // 4)
-            file.write(os.urandom(30 * MIB))
-            os.fsync(file.fileno())
+        if has_retired_options:
+            edit_config(get_config_path(cluster, target_id), ordered_commits=False, single_unit_records=True)
     cluster.start()
     history = History(cluster, cluster.create_volume("volume", "4M"))
 
@@ -74,7 +62,6 @@ def test_small_commits_survive_a_site_reboot(
         node = f"writer-{round_index}"
         recorder = history.start_recorder(node, mode="exclusive", queue_depth=1)
         wait_until(lambda: read_counter("commit_seconds_count") > 300, "300 commits")
-        assert (read_counter("unordered_commits_total") == 0) == has_ordered_commits
         cluster.kill(*cluster.list_process_ids())
         recorder.process.kill()
         cluster.erase_commit_counters()
@@ -84,4 +71,6 @@ def test_small_commits_survive_a_site_reboot(
         history.fence(node)
         history.check()
     flag_bytes = read_bytes(cluster.get_drive_path(target_ids[0]), SINGLE_UNIT_FLAG_OFFSET, 1)
-    assert flag_bytes == bytes([has_single_unit_records])
+    assert flag_bytes == bytes([0])
+    warning_count = cluster.read_log(target_ids[0]).count("has no effect since release 1.3.0")
+    assert (warning_count >= 2) == has_retired_options

@@ -38,12 +38,10 @@ Task<> run_operations(BlockStore& store, Load& load, Random random) {
   }
 }
 
-void run_overload(uint64_t seed, bool has_single_unit_records = false) {
+void run_overload(uint64_t seed) {
   Random random(seed);
   const uint64_t size_bytes = (2 << 20) << random.draw_below(4);
-  StoreHarness harness(size_bytes,
-                       {.cache_size_bytes = uint64_t{kBlockSize} << random.draw_below(8),
-                        .has_single_unit_records = has_single_unit_records},
+  StoreHarness harness(size_bytes, {.cache_size_bytes = uint64_t{kBlockSize} << random.draw_below(8)},
                        random.draw_below(2) == 0 ? 512 : 4096, seed);
   Load load{.segment_count = 1U << random.draw_below(7), .max_write_block_count = 1U << random.draw_below(7)};
   load.block_count = 1 + (size_bytes / kBlockSize / 2 << random.draw_below(4)) / load.segment_count;
@@ -80,7 +78,6 @@ TEST(StoreSpaceProperty, OverloadNeverFailsTheStoreOrLosesSpace) {
   set_default_property_parameters();
   const auto draw_seed = rc::gen::noShrink(rc::gen::resize(100, rc::gen::arbitrary<uint64_t>()));
   EXPECT_TRUE(rc::check([&] { run_overload(*draw_seed); }));
-  EXPECT_TRUE(rc::check([&] { run_overload(*draw_seed, true); }));
 }
 
 }  // namespace
