@@ -50,9 +50,11 @@ Json convert_field(const Message& message, const FieldDescriptor* field, int ind
 }  // namespace
 
 std::vector<const FieldDescriptor*> list_public_fields(const google::protobuf::Descriptor& message) {
+  constexpr std::string_view kInternalNames[] = {"reservation_keys", "content_version", "naming_revision",
+                                                 "replica_descriptors"};
   std::vector<const FieldDescriptor*> fields;
   for (int index = 0; index < message.field_count(); ++index) {
-    if (message.field(index)->name() != "reservation_keys") fields.push_back(message.field(index));
+    if (std::ranges::count(kInternalNames, message.field(index)->name()) == 0) fields.push_back(message.field(index));
   }
   return fields;
 }
