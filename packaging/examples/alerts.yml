@@ -48,10 +48,10 @@ groups:
         annotations:
           summary: "IO failed on {{ $labels.instance }}."
       - alert: TwinblockAttachmentFenced
-        expr: twinblock_client_fenced_attachments > 0
+        expr: twinblock_client_fenced_attachments > 0 or twinblock_client_failed_exports > 0
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} has a fenced attachment, which stays failed until it is attached again."
+          summary: "{{ $labels.instance }} has a fenced attachment or a failed export, which stays failed until it is attached again."
       - alert: TwinblockDegraded
         expr: max(twinblock_cluster_degraded_groups) > 0
         for: 15m

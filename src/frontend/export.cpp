@@ -42,8 +42,16 @@ Status Export::mark_selected_as_default() {
   return status;
 }
 
+Status Export::record_relay() {
+  if (!relay_callback_ || !status_.is_ok()) return {};
+  TWINBLOCK_RETURN_IF_ERROR(relay_callback_());
+  relay_callback_ = nullptr;
+  return {};
+}
+
 void Export::fail(std::string_view cause) {
   if (!status_.is_ok()) return;
+  has_failed_ = true;
   stop_io(cause);
   spdlog::error("export {} fails all IO until it is attached again: {}", get_name(), cause);
   if (failure_callback_) failure_callback_();
@@ -58,6 +66,11 @@ void Export::stop_io(std::string_view cause) {
   status_ = Status(ErrorCode::kFenced, std::string(cause));
   resend_records_.get_client_processes().stop_polling();
   if (is_rule_enabled(ProtocolRule::kF4AbortOnFailure)) attachment_->abort_io();
+}
+
+const Status& Export::admit_request() {
+  if (has_failed_) attachment_->record_refused_request(status_);
+  return status_;
 }
 
 bool Export::has_write_conflict() const {

@@ -100,6 +100,8 @@ class Export {
 
   void handle_attachment_change();
   void stop_io(std::string_view cause);
+  // Returns get_status() for a request that has not started, and reports it if the export has failed.
+  const Status& admit_request();
 
   Environment& environment_;
   const std::string name_;
@@ -108,6 +110,7 @@ class Export {
   uint64_t reported_size_bytes_;
   uint32_t sector_size_bytes_ = kSectorSize;
   Status status_;
+  bool has_failed_ = false;  // Unlike after close().
   bool was_selected_as_default_ = false;
   std::function<void()> failure_callback_;
   std::function<void()> resize_callback_;

@@ -56,6 +56,8 @@ class Attachment {
   // or resent. A shared attachment is then released at the manager, which drops its locks; any other stays
   // attached there until detach(). The change callback is not called.
   virtual void abort_io() = 0;
+  // Reports to the manager a request that a front end has failed without starting it.
+  virtual void record_refused_request(const Status& /*error*/) {}
   // The operations that are waiting for the volume's IOPS or bandwidth limit.
   virtual size_t get_rate_limited_count() const { return 0; }
   // G5: the time of `environment`, less the pauses of this process.

@@ -42,6 +42,9 @@ class VolumeAttachment final : public Attachment {
     return is_preempted() && !control_.get_access().can_write;
   }
   void abort_io() override { control_.abort_io(); }
+  void record_refused_request(const Status& error) override {
+    control_.get_load_meter().record_failure(error);
+  }
   size_t get_rate_limited_count() const override { return control_.get_rate_limited_count(); }
   TimePoint get_running_time(Environment& environment) const override {
     return control_.get_running_time(environment);
