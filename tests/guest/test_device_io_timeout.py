@@ -75,3 +75,17 @@ def test_attach_fails_if_the_partition_scan_stalls(cluster, node):
     assert "is stalled" in node.run_script(f"if {command}; then exit 1; fi")
     cluster.start()
     node.run_script(f"dd if=$({command}) of=/dev/null bs=4k count=1 iflag=direct")
+
+
+def test_export_fails_if_its_partition_scan_stalls_again_after_a_crash(cluster, node):
+    cluster.kill(*cluster.get_replica_targets(cluster.create_volume("volume")))
+    node.start_job("attach", "twinblock attach volume --mode read-only --frontend ublk --io-timeout never")
+    node.run_script(
+        """
+        until read -r read_count _ </sys/block/ublkb0/inflight && [ $read_count != 0 ]; do sleep 0.1; done
+        kill -KILL $(cat daemon.pid)
+        """
+    )
+    node.start_daemon()
+    wait_until(lambda: "is stalled" in node.run_script("twinblock daemon status"), "the failure")
+    node.run_script("for _ in $(seq 60); do twinblock daemon restart && exit; sleep 1; done; exit 1")

@@ -77,7 +77,9 @@ class ExportRegistry {
   };
 
   Status create_export(Entry& entry, std::unique_ptr<Attachment>& attachment, bool is_new_export);
-  Task<Status> open_export(Entry& entry, bool preempt, std::function<bool()> is_abandoned);
+  Task<Status> open_export(Entry& entry, pb::DaemonAttachRequest request, std::function<bool()> is_abandoned);
+  // Runs `start`, which may read the partition table, and fails if that stalls.
+  Task<Status> start_device(Entry& entry, Task<Status> start);
   Task<Status> remove_earlier_exports(const Entry& entry, std::string volume_uuid);
   static Status make_resuming_error(std::string_view volume_name);
   Task<Status> save_state_in_batch();

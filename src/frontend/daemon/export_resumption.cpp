@@ -216,9 +216,13 @@ Task<Status> ExportRegistry::recover_export(Entry& entry, bool is_planned_restar
     co_return {ErrorCode::kFenced, "a reservation aborted the node's writes during the restart"};
   }
   const bool is_index_saved = entry.device->get_index().has_value();
-  Status status = co_await entry.device->recover(entry.exported, is_planned_restart);
+  // A device that may be in use waits for its volume.
+  Task<Status> recovery = entry.device->recover(entry.exported, is_planned_restart);
+  if (!is_index_saved) recovery = start_device(entry, std::move(recovery));
+  Status status = co_await recovery;
   if (status.is_ok() && is_index_saved) co_return {};
-  if (status.get_code() == ErrorCode::kNotFound) status = co_await entry.device->create(entry.exported);
+  if (status.get_code() == ErrorCode::kNotFound)
+    status = co_await start_device(entry, entry.device->create(entry.exported));
   if (status.is_ok()) std::ignore = save_state_();
   co_return status;
 }

@@ -44,6 +44,9 @@ Result<pb::DaemonReply> find_export(const DaemonCommandOptions& options,
     if (description.volume_name() == request.volume_name() && description.mode() == request.mode())
       *reply->add_exports() = description;
   }
+  // Its device may not exist yet, and its start may fail.
+  if (std::ranges::any_of(reply->exports(), &pb::ExportDescription::is_resuming))
+    return make_error(ErrorCode::kUnavailable, "the export of volume {} is resuming", request.volume_name());
   if (!reply->exports().empty()) return reply;
   return make_error(ErrorCode::kAlreadyExists, "volume {} is already attached in another mode",
                     request.volume_name());
@@ -52,6 +55,7 @@ Result<pb::DaemonReply> find_export(const DaemonCommandOptions& options,
 Status run_attach(const GlobalOptions& global, const DaemonCommandOptions& options) {
   pb::DaemonRequest request;
   *request.mutable_attach() = make_attach_request(options.volume_name, options.export_options);
+  request.mutable_attach()->set_requires_available_volume(options.should_wait);
   Result<pb::DaemonReply> reply = call_daemon(options.state_directory, request);
   std::string last_message;
   Random random(std::random_device{}());
@@ -131,7 +135,7 @@ const CommandRegistration kRegistration([](CommandLine& command_line) {
   }
   add_export_options(attach, options->export_options);
   attach.add_flag("--wait", options->should_wait,
-                  "Retry for as long as the daemon or the cluster is unavailable");
+                  "Retry for as long as the daemon, the cluster or a part of the volume is unavailable");
   detach.add_flag("--force", options->force, "Also if the device is mounted, whose IO then fails");
   command_line.get_group("daemon").description("Inspect or restart this node's daemon");
   add_command("daemon status", "List the exports of this node's daemon", run_status);

@@ -1,0 +1,14 @@
+#pragma once
+
+#include <functional>
+
+#include "client/io/attachment.h"
+
+namespace twinblock {
+
+// Reads one block of each group of the volume. Fails with kUnavailable if that takes longer than the default
+// IO timeout, or `should_cancel` returns true.
+Task<Status> check_volume_available(Environment& environment, Attachment& attachment,
+                                    std::function<bool()> should_cancel);
+
+}  // namespace twinblock
