@@ -122,7 +122,10 @@ Task<> NbdConnection::select_export(std::shared_ptr<Export> exported, std::strin
     co_return;
   }
   bind_export(std::move(exported));
-  if (handshake_peer_ && !is_closed()) get_session().set_peer_process(*handshake_peer_);
+  if (handshake_peer_ && !is_closed()) {
+    get_session().set_peer_process(*handshake_peer_);
+    get_session().mark_replaced_input();
+  }
   if (option == nbd::kOptionGo) {
     send_export_info(option, *export_);
   } else {

@@ -76,6 +76,38 @@ bool ExportSession::may_have_interrupted_client(bool has_disconnected) const {
 // An NVMe host resends only on a new controller, and that closes the old one first.
 bool ExportSession::may_resend_on_other_session() const { return protocol_ == WriteRecord::Protocol::kNbd; }
 
+// The requests of a direct client exist only in its process, and Linux closes a connection before it resends.
+bool ExportSession::may_replace(const ExportSession& other) const {
+  if (may_be_relay()) return other.may_be_relay();
+  return peer_process_ && other.peer_process_ && peer_kind_ != PeerKind::kLinux &&
+         peer_process_->get_id() == other.peer_process_->get_id();
+}
+
+std::vector<ExportSession*> ExportSession::list_replaced_sessions() const {
+  std::vector<ExportSession*> sessions;
+  for (AutoUnlinkHook& hook : export_->sessions_) {
+    auto& other = static_cast<ExportSession&>(hook);
+    if (other.session_number_ < session_number_ && other.may_resend_on_other_session() && may_replace(other))
+      sessions.push_back(&other);
+  }
+  return sessions;
+}
+
+void ExportSession::mark_replaced_input() {
+  for (const ExportSession* other : list_replaced_sessions())
+    other->transport_.mark_early_input(session_number_ - 1);
+}
+
+bool ExportSession::poll_replaced_input() {
+  if (!may_have_replaced_input_) return false;
+  const std::vector<ExportSession*> sessions = list_replaced_sessions();
+  has_replaced_session_ = !sessions.empty();
+  may_have_replaced_input_ = std::ranges::any_of(sessions, [this](const ExportSession* other) {
+    return other->transport_.poll_early_input(session_number_);
+  });
+  return may_have_replaced_input_;
+}
+
 ExportSession::Reply& ExportSession::get_last_reply(uint64_t tag) {
   constexpr uint64_t kFibonacciMultiplier = 0x9e3779b97f4a7c15;
   return last_replies_[tag * kFibonacciMultiplier >> (64 - kReplyIndexBits)];
@@ -124,8 +156,25 @@ void ExportSession::record_reply(uint64_t tag, WriteTable::EntryList& writes) {
   }
   if (!writes.empty()) schedule_poll();
   answered_writes_.splice(answered_writes_.end(), writes);
-  if (reply_count_ > queue_depth_) confirm_replies(reply_count_ - queue_depth_);
+  if (reply_count_ > queue_depth_) confirm_replies_beyond_queue();
   if (!is_rule_enabled(ProtocolRule::kF5ReplyEvidence)) confirm_all_replies();
+}
+
+// NBD negotiates no queue depth, so a program may exceed queue_depth_. Its socket then has unread replies.
+void ExportSession::confirm_replies_beyond_queue() {
+  const uint64_t last_reply_number = reply_count_ - queue_depth_;
+  if (protocol_ != WriteRecord::Protocol::kNbd || peer_kind_.value_or(PeerKind::kLinux) == PeerKind::kLinux)
+    return confirm_replies(last_reply_number);
+  while (!answered_writes_.empty() && answered_writes_.front().reply_number <= last_reply_number) {
+    WriteTable::Entry& entry = answered_writes_.front();
+    if (entry.reply_end_bytes > delivered_bytes_) {
+      const uint64_t sent_bytes = transport_.get_sent_bytes();
+      const uint64_t undelivered_bytes = transport_.get_undelivered_bytes().value_or(sent_bytes);
+      delivered_bytes_ = std::max(delivered_bytes_, sent_bytes - std::min(sent_bytes, undelivered_bytes));
+      if (entry.reply_end_bytes > delivered_bytes_) return;
+    }
+    writes_.remove_entry(entry);
+  }
 }
 
 // A reply is sent after record_reply(), so its end is known only later.
@@ -203,6 +252,7 @@ void ExportSession::save_state(pb::SessionState& state) const {
   if (peer_process_) {
     const std::vector<std::string>& arguments = peer_process_->get_emulator_arguments();
     state.mutable_emulator_arguments()->Assign(arguments.begin(), arguments.end());
+    state.set_is_peer_kind_final(peer_process_->is_kind_final());
   }
   state.set_session_number(session_number_);
   state.set_opened_session_count(export_->opened_session_count_);

@@ -27,6 +27,12 @@ class ExportSession : public AutoUnlinkHook {
     virtual void check_access() = 0;
     // Ends the session now if the client has closed it. It may take a system call.
     virtual void close_if_lost() {}
+    // Notes that the input so far has arrived while the export had had `opened_session_count` sessions.
+    virtual void mark_early_input(uint64_t /*opened_session_count*/) {}
+    // Whether it has yet to parse input that arrived before session `session_number` opened.
+    virtual bool poll_early_input(uint64_t /*session_number*/) { return false; }
+    // That count for the command which is starting, if it is such input.
+    virtual std::optional<uint64_t> get_early_session_count() const { return std::nullopt; }
     // G5: a request has timed out.
     virtual void report_timeout() {}
     // The part of its timeout that the request which is starting has spent unread.
@@ -104,11 +110,14 @@ class ExportSession : public AutoUnlinkHook {
   void update_answered_writes();
   void release_process();
   bool may_resend_on_other_session() const;
-  // Whether `write` may be on the half-open connection of a relay, whose client has reconnected as this
-  // session. A later command on that connection proves nothing, because the relay may have delayed it.
+  // Whether the client of `other` may have reconnected as this session, and left that one open.
+  bool may_replace(const ExportSession& other) const;
+  // Whether `write` may be on such a half-open connection. A later command on that connection proves nothing,
+  // because a relay may have delayed it.
   bool may_follow_half_open(const WriteTable::Entry& write) const {
-    return may_be_relay() && write.session->may_be_relay() && write.opened_session_count < session_number_;
+    return write.opened_session_count < session_number_ && may_replace(*write.session);
   }
+  std::vector<ExportSession*> list_replaced_sessions() const;
   // Whether the latest command can be a resend that an equal write has overtaken.
   bool may_be_resending() const;
   bool has_new_abandoned_writes() const;
@@ -117,6 +126,7 @@ class ExportSession : public AutoUnlinkHook {
   void record_command(uint64_t tag);
   void record_reply(uint64_t tag, WriteTable::EntryList& writes);
   void confirm_replies(uint64_t last_reply_number);
+  void confirm_replies_beyond_queue();
   void record_reply_ends();
   WriteTable::Entries list_delivered_writes();
   void schedule_poll();
@@ -132,6 +142,9 @@ class ExportSession : public AutoUnlinkHook {
   bool was_preempted_ = export_->attachment_->is_preempted();
   uint64_t session_number_ = ++export_->opened_session_count_;
   uint64_t reply_count_ = 0;
+  uint64_t delivered_bytes_ = 0;  // A lower bound.
+  bool may_have_replaced_input_ = true;
+  bool has_replaced_session_ = false;
   WriteTable::EntryList answered_writes_;  // In the order of their replies.
   WriteTable::EntryList held_writes_;  // Their commands have arrived, and this session will not start them.
   // The resend window is open until both are used up.

@@ -42,9 +42,9 @@ Task<PeerProcess> classify_peer(Environment& environment, int process_id, NbdPee
   if (policy == NbdPeerPolicy::kRelay && !is_nbdkit(process.get_kind()))
     co_return PeerProcess(process_id, PeerKind::kPossibleRelay);
   if (process.needs_inspection()) process = co_await inspect_process(environment, process);
-  if (policy == NbdPeerPolicy::kDirect && !is_direct_client(process.get_kind()))
-    co_return PeerProcess(process_id, PeerKind::kDeclaredClient);
-  co_return process;
+  if (policy != NbdPeerPolicy::kDirect) co_return process;
+  co_return PeerProcess(
+      process_id, is_direct_client(process.get_kind()) ? process.get_kind() : PeerKind::kDeclaredClient);
 }
 
 }  // namespace twinblock

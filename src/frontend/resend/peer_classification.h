@@ -1,4 +1,4 @@
-// Classifies the peer of an NBD connection once, before the last reply of the handshake (F5). A byte relay
+// Classifies the peer of an NBD connection before the last reply of the handshake (F5). A byte relay
 // has its client's connection by then, and the peer cannot have sent a request.
 #pragma once
 

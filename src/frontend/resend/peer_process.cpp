@@ -106,23 +106,30 @@ void PeerProcess::inspect() {
   } else if (name.starts_with("qemu-system-") || name == "qemu-kvm") {
     emulator_arguments_ = arguments;
     kind_ = PeerKind::kQemuClient;
+    is_kind_final_ = false;
     update_kind();
   } else if (uses_libnbd(process_id_)) {
+    socket_inodes_ = list_socket_inodes(process_id_);
     const std::optional<std::vector<ProcessChannel>> channels = list_channels(process_id_);
     if (channels && channels->empty()) kind_ = PeerKind::kLibnbdClient;
+    is_kind_final_ = false;
   }
 }
 
 void PeerProcess::update_kind() {
-  if (emulator_arguments_.empty() || kind_ != PeerKind::kQemuClient) return;
+  const bool is_emulator = kind_ == PeerKind::kQemuClient && !emulator_arguments_.empty();
+  if (is_kind_final_ || (!is_emulator && kind_ != PeerKind::kLibnbdClient)) return;
   const size_t descriptor_count = count_descriptors(process_id_);
   if (std::exchange(descriptor_count_, descriptor_count) == descriptor_count) return;
   // The kernel takes milliseconds to list its TCP sockets.
   const std::set<uint64_t> previous_inodes = std::exchange(socket_inodes_, list_socket_inodes(process_id_));
   if (std::ranges::includes(previous_inodes, socket_inodes_)) return;
   for (const ProcessChannel& channel : list_channels(process_id_).value_or(std::vector<ProcessChannel>())) {
-    if (channel.is_listening && !is_on_command_line(emulator_arguments_, channel))
+    if (!is_emulator) {
+      kind_ = PeerKind::kPossibleRelay;
+    } else if (channel.is_listening && !is_on_command_line(emulator_arguments_, channel)) {
       kind_ = PeerKind::kQemuServer;
+    }
   }
 }
 

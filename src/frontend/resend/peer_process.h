@@ -44,11 +44,16 @@ class PeerProcess {
   // Classifies by the name of the program alone, which never waits for the process. `process_id` is 0 for a
   // process outside this PID namespace.
   explicit PeerProcess(int process_id);
-  PeerProcess(int process_id, PeerKind kind, std::vector<std::string> emulator_arguments = {})
-      : process_id_(process_id), kind_(kind), emulator_arguments_(std::move(emulator_arguments)) {}
+  PeerProcess(int process_id, PeerKind kind, std::vector<std::string> emulator_arguments = {},
+              bool is_kind_final = true)
+      : process_id_(process_id),
+        kind_(kind),
+        is_kind_final_(is_kind_final),
+        emulator_arguments_(std::move(emulator_arguments)) {}
 
   int get_id() const { return process_id_; }
   PeerKind get_kind() const { return kind_; }
+  bool is_kind_final() const { return is_kind_final_; }
   // Empty for any program but a QEMU emulator.
   const std::vector<std::string>& get_emulator_arguments() const { return emulator_arguments_; }
   bool has_exited_unclassified() const { return has_exited_unclassified_; }
@@ -56,16 +61,17 @@ class PeerProcess {
   bool needs_inspection() const { return needs_inspection_; }
   // It can wait for the process, so use classify_peer().
   void inspect();
-  // An emulator can start an NBD server at any time, and then stays a kQemuServer. No other kind changes.
+  // An emulator or a libnbd program can start a server at any time, and then stays a possible relay.
   void update_kind();
 
  private:
   int process_id_;
   PeerKind kind_ = PeerKind::kPossibleRelay;
+  bool is_kind_final_ = true;
   bool has_exited_unclassified_ = false;
   bool needs_inspection_ = false;
   std::vector<std::string> emulator_arguments_;
-  // At the last inspection of an emulator:
+  // At the last inspection:
   size_t descriptor_count_ = 0;
   std::set<uint64_t> socket_inodes_;
 };

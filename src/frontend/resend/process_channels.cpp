@@ -42,7 +42,8 @@ std::map<int, uint64_t> list_sockets(int process_id) {
 
 // Moves the sockets that the table has from `inodes` to `rows`.
 void read_socket_table(int process_id, std::string_view name, std::set<uint64_t>& inodes, SocketRows& rows) {
-  const size_t inode_column = name == "unix" ? 6 : 9;
+  if (inodes.empty()) return;
+  const size_t inode_column = name == "unix" ? 6 : name == "packet" ? 8 : 9;
   std::ifstream table(fmt::format("/proc/{}/net/{}", process_id, name));
   for (std::string row; !inodes.empty() && std::getline(table, row);) {
     std::istringstream text(row);
@@ -76,8 +77,17 @@ std::optional<std::vector<ProcessChannel>> list_channels(int process_id) {
   for (const auto& [descriptor, inode] : sockets) inodes.insert(inode);
   SocketRows unix_rows;
   SocketRows tcp_rows;
-  read_socket_table(process_id, "unix", inodes, unix_rows);
-  for (const char* name : {"tcp", "tcp6"}) read_socket_table(process_id, name, inodes, tcp_rows);
+  SocketRows datagram_rows;
+  // A service with a network namespace of its own inherits sockets from that of process 1, such as its
+  // output.
+  for (const int owner_id : {process_id, 1}) {
+    read_socket_table(owner_id, "unix", inodes, unix_rows);
+    for (const char* name : {"tcp", "tcp6"}) read_socket_table(owner_id, name, inodes, tcp_rows);
+    for (const char* name : {"udp", "udp6", "netlink", "raw", "raw6", "icmp", "icmp6", "packet"})
+      read_socket_table(owner_id, name, inodes, datagram_rows);
+  }
+  // A table also lacks a socket that has been closed meanwhile.
+  const std::set<uint64_t> open_inodes = inodes.empty() ? inodes : list_socket_inodes(process_id);
   std::vector<ProcessChannel> channels;
   for (const auto& [descriptor, inode] : sockets) {
     if (const auto& columns = tcp_rows[inode]; !columns.empty()) {
@@ -85,6 +95,8 @@ std::optional<std::vector<ProcessChannel>> list_channels(int process_id) {
       channels.push_back({columns[3] == "0A", descriptor, "", static_cast<uint16_t>(port)});
     } else if (unix_rows[inode].size() > 7) {  // An accepted socket has the path of its listener.
       channels.push_back({unix_rows[inode][3] == "00010000", descriptor, unix_rows[inode][7]});
+    } else if (inodes.contains(inode) && open_inodes.contains(inode)) {
+      channels.push_back({.is_listening = true, .descriptor = descriptor});
     } else if (descriptor == STDIN_FILENO) {
       channels.push_back({.descriptor = descriptor});
     }

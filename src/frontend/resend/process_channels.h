@@ -10,6 +10,7 @@
 namespace twinblock {
 
 // A listening socket, an accepted Unix socket, a TCP connection, or a socket as the standard input.
+// A socket that cannot be identified may be any of them, and counts as listening.
 struct ProcessChannel {
   bool is_listening = false;
   int descriptor = 0;

@@ -193,7 +193,7 @@ Status ResendDetector::end_resend(const ExportWrite& write, const Resend& resend
   mark_coverage("f5_resend_refused");
   spdlog::warn(
       "export {}: failed a write of size_bytes={} at offset_bytes={}, because it repeats a write of a lost "
-      "connection, and the range has changed since{}{}",
+      "connection, or an unconfirmed one of an earlier connection, and the range has changed since{}{}",
       export_.get_name(), write.range.size_bytes, write.range.offset_bytes,
       is_late ? ". Equal writes fail until the volume is detached and attached again" : "",
       session_.protocol_ == WriteRecord::Protocol::kNbd && session_.may_be_relay()
@@ -210,7 +210,10 @@ void ResendDetector::close_lost_sessions(const ExportWrite& write) const {
       sessions.push_back(entry->session);
     }
   }
-  for (const ExportSession* session : sessions) session->get_transport().close_if_lost();
+  for (ExportSession* session : sessions) {
+    if (session_.may_replace(*session)) session->poll_delivery();
+    session->get_transport().close_if_lost();
+  }
 }
 
 // A record that matches any data fails a write only after an abort.
@@ -229,11 +232,16 @@ bool ResendDetector::may_be_overtaken_resend(const Entry& original) const {
 }
 
 WriteTable::Entries ResendDetector::find_originals(const ExportWrite& write) const {
-  if (!table_.has_abandoned_entries() && !session_.may_be_relay()) return {};
+  const bool may_follow_half_open = session_.may_be_relay() || session_.has_replaced_session_;
+  if (!table_.has_abandoned_entries() && !may_follow_half_open) return {};
   if (!is_rule_enabled(ProtocolRule::kF5ResendCheck)) return {};
   WriteTable::Entries candidates = table_.find_abandoned_entries(write.range);
-  if (session_.may_be_relay()) {
-    for (Entry* entry : table_.find_session_entries(write.range)) {
+  if (may_follow_half_open) {
+    // Only Linux merges requests, and it may be behind a relay.
+    for (Entry* entry : session_.may_be_relay()
+                            ? table_.find_session_entries(write.range)
+                            : table_.find_equal_entries(write.range.offset_bytes, write.checksum)) {
+      if (!write.range.contains(entry->range)) continue;
       if (session_.may_follow_half_open(*entry)) candidates.push_back(entry);
     }
   }

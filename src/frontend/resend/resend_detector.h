@@ -115,7 +115,8 @@ class ResendDetector {
   Export& export_;
   ResendRecords& records_ = export_.get_resend_records();
   WriteTable& table_ = records_.get_table();
-  uint64_t opened_session_count_ = export_.opened_session_count_;
+  uint64_t opened_session_count_ =
+      session_.get_transport().get_early_session_count().value_or(export_.opened_session_count_);
   uint64_t tag_ = 0;
   bool is_parsed_ = false;
   std::optional<uint32_t> access_generation_;

@@ -8,6 +8,7 @@ import sys
 import pytest
 
 from frontend_support import run_program
+from harness.known_issue import expect_defect, known_issue
 from pipelined_nbd_support import OLD_BLOCK
 from resend_support import read_and_overwrite
 
@@ -39,10 +40,14 @@ def test_write_of_an_exited_nbdsh_with_piped_commands_can_be_repeated(server, co
     assert read_and_overwrite(server).write_bytes(OLD_BLOCK) == 0
 
 
-def repeat_write_of_exited_program(server, **streams):
-    """Returns the error number of the repeat."""
-    program = "import nbd, sys; h = nbd.NBD(); h.connect_uri(sys.argv[1]); h.pwrite(sys.argv[2].encode(), 0)"
-    subprocess.run([sys.executable, "-c", program, server.volume_uri, OLD_BLOCK], check=True, **streams)
+def repeat_write_of_exited_program(server, statement="pass", launcher=(), **streams):
+    """Returns the error number of the repeat. `statement` runs between the connect and the write."""
+    program = (
+        "import nbd, socket, sys; h = nbd.NBD(); h.connect_uri(sys.argv[1]); "
+        f"{statement}; h.pwrite(sys.argv[2].encode(), 0)"
+    )
+    command = [*launcher, sys.executable, "-c", program, server.volume_uri, OLD_BLOCK]
+    subprocess.run(command, check=True, **streams)
     return read_and_overwrite(server).write_bytes(OLD_BLOCK)
 
 
@@ -64,3 +69,30 @@ def test_write_of_an_exited_program_with_a_socket_as_input_may_be_resent(server)
 def test_write_of_an_exited_program_with_piped_input_can_be_repeated(server):
     error_number = repeat_write_of_exited_program(server, input=b"", capture_output=True)
     assert error_number == 0
+
+
+def test_write_of_a_program_that_listens_after_its_connect_may_be_resent(server):
+    statement = "h.pwrite(bytes(512), 8192); listener = socket.create_server(('127.0.0.1', 0))"
+    assert repeat_write_of_exited_program(server, statement, stdin=subprocess.DEVNULL) == errno.EIO
+
+
+def test_write_of_a_program_with_a_listener_of_another_network_namespace_may_be_resent(server):
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        options = {"stdin": subprocess.DEVNULL, "pass_fds": [listener.fileno()]}
+        assert repeat_write_of_exited_program(server, launcher=["unshare", "--net"], **options) == errno.EIO
+
+
+def test_write_of_an_exited_program_with_datagram_sockets_can_be_repeated(server):
+    statement = (
+        "udp = socket.socket(type=socket.SOCK_DGRAM); udp.bind(('127.0.0.1', 0)); "
+        "netlink = socket.socket(socket.AF_NETLINK, socket.SOCK_RAW); netlink.bind((0, 0))"
+    )
+    assert repeat_write_of_exited_program(server, statement, stdin=subprocess.DEVNULL) == 0
+
+
+@known_issue("a libnbd program that serves a client through pipes counts as a direct client")
+def test_write_that_a_program_has_received_through_a_pipe_may_be_resent(server):
+    statement = "sys.argv[2] = sys.stdin.read()"
+    error_number = repeat_write_of_exited_program(server, statement, input=OLD_BLOCK, capture_output=True)
+    with expect_defect():
+        assert error_number == errno.EIO

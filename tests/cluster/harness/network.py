@@ -2,12 +2,14 @@
 
 import contextlib
 import ctypes
+import gc
 import os
 import subprocess
 
 CLONE_NEWNS = 0x20000
 CLONE_NEWNET = 0x40000000
 LIBC = ctypes.CDLL(None, use_errno=True)
+leaked_sockets: set[tuple[int, str]] = set()
 
 
 def check_system_call(result, name):
@@ -23,15 +25,39 @@ def enter_mount_namespace():
     subprocess.run(["mount", "--make-rprivate", "/"], check=False)
 
 
+def list_sockets():
+    """Returns the descriptor and the link of each socket of this process."""
+    sockets = set()
+    for descriptor in os.listdir("/proc/self/fd"):
+        with contextlib.suppress(FileNotFoundError):
+            sockets.add((int(descriptor), os.readlink(f"/proc/self/fd/{descriptor}")))
+    return {(descriptor, link) for descriptor, link in sockets if link.startswith("socket:")}
+
+
+def release_leaked_sockets():
+    """A daemon cannot identify a socket of an earlier namespace, and would take this process for a relay.
+
+    The descriptors stay valid, because their objects close them later.
+    """
+    gc.collect()  # A collection during the loop could close a descriptor that it has listed.
+    with open(os.devnull) as null_file:
+        for descriptor, _ in leaked_sockets & list_sockets():
+            os.dup2(null_file.fileno(), descriptor, inheritable=False)
+    leaked_sockets.clear()
+
+
 @contextlib.contextmanager
 def enter_network_namespace():
     """Moves the calling thread, and every process and thread that it starts, to a new namespace."""
+    release_leaked_sockets()
+    outer_sockets = list_sockets()
     with open("/proc/thread-self/ns/net") as original_namespace:
         check_system_call(LIBC.unshare(CLONE_NEWNET), "unshare")
         try:
             subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
             yield Network(os.stat("/proc/thread-self/ns/net").st_ino)
         finally:
+            leaked_sockets.update(list_sockets() - outer_sockets)
             check_system_call(LIBC.setns(original_namespace.fileno(), CLONE_NEWNET), "setns")
 
 
