@@ -55,6 +55,10 @@ class Export {
   void set_default_name_callbacks(DefaultNameCallbacks callbacks) {
     default_name_callbacks_ = std::move(callbacks);
   }
+  // F5: a client behind a possible relay outlives a reboot, unlike the write records. The callback must make
+  // that durable, and is called until it has succeeded.
+  void set_relay_callback(std::function<Status()> callback) { relay_callback_ = std::move(callback); }
+  Status record_relay();
   // The running requests and unsent replies of its connections.
   size_t& get_buffered_bytes() { return buffered_bytes_; }
   uint64_t get_successful_write_count() const { return successful_write_count_; }
@@ -114,6 +118,7 @@ class Export {
   bool was_selected_as_default_ = false;
   std::function<void()> failure_callback_;
   std::function<void()> resize_callback_;
+  std::function<Status()> relay_callback_;
   std::function<void()> device_loss_callback_;
   DefaultNameCallbacks default_name_callbacks_;
   OperationGate gate_;

@@ -62,6 +62,8 @@ class LinuxPlatform final : public DaemonPlatform {
     }
   }
 
+  bool is_from_earlier_boot(const pb::DaemonState& state) const override { return has_rebooted_since(state); }
+
   Status save_state(const pb::DaemonState& state) override {
     return state_directory_.empty() ? Status() : write_state_file(state_directory_, state);
   }

@@ -11,8 +11,9 @@ namespace twinblock {
 bool NbdNames::is_allowed(const std::string& name, const pb::ExportRecord& record) const {
   const auto found = restrictions_.find(name);
   if (found == restrictions_.end()) return restrictions_.size() < kMaxRestrictionCount;
+  const bool keeps_name = name == kDefaultName && record.keeps_default_name() && record.failure().empty();
   return found->second.volume_uuid() == record.volume_uuid() &&
-         (found->second.allows_writes() || record.mode() == pb::ATTACHMENT_MODE_READ_ONLY);
+         (found->second.allows_writes() || keeps_name || record.mode() == pb::ATTACHMENT_MODE_READ_ONLY);
 }
 
 bool NbdNames::requires_socket_file() const {
@@ -45,6 +46,8 @@ void NbdNames::restrict_name(const std::string& name, const pb::ExportRecord& re
   // The mode of `record` is irrelevant: a client of an earlier export may have reconnected with its writes.
   restriction.set_allows_writes((is_new || restriction.allows_writes()) &&
                                 successor == Successor::kSameVolume);
+  restriction.set_has_only_local_clients((is_new || restriction.has_only_local_clients()) &&
+                                         record.has_only_local_clients());
   const bool is_only_volume = is_new || restriction.volume_uuid() == record.volume_uuid();
   restriction.set_volume_uuid(is_only_volume ? record.volume_uuid() : "");
 }

@@ -24,6 +24,7 @@ Result<FileDescriptor> lock_state_directory(const std::filesystem::path& state_d
 Status write_state_file(const std::filesystem::path& state_directory, const pb::DaemonState& state,
                         bool may_use_reserve = true);
 
+bool has_rebooted_since(const pb::DaemonState& state);
 // Returns the state of a planned restart, else that in `state_directory`, which may be empty, else an empty
 // state. Call it before starting any thread.
 Result<pb::DaemonState> load_previous_state(const std::filesystem::path& state_directory);

@@ -9,6 +9,16 @@
 namespace twinblock {
 namespace {
 
+std::optional<std::string> find_export_conflict(const DaemonOptions& options, const pb::DaemonState& state) {
+  for (const pb::ExportRecord& record : state.exports()) {
+    if (!options.has_control_socket && state.node_name() != options.node_name) {
+      return fmt::format("ran as node {}", state.node_name());
+    }
+    if (is_no_longer_requested(options, record)) return fmt::format("served volume {}", record.volume_name());
+  }
+  return std::nullopt;
+}
+
 // Returns why the clients of the existing socket file are not those of a daemon with `options`.
 std::optional<std::string> find_socket_conflict(const DaemonOptions& options, const pb::DaemonState& state,
                                                 uint64_t socket_id) {
@@ -21,13 +31,7 @@ std::optional<std::string> find_socket_conflict(const DaemonOptions& options, co
   if (!options.nbd_socket_path.empty() && !is_named_by_state) {
     return fmt::format("did not keep its state in {}", options.state_directory.string());
   }
-  for (const pb::ExportRecord& record : state.exports()) {
-    if (!options.has_control_socket && state.node_name() != options.node_name) {
-      return fmt::format("ran as node {}", state.node_name());
-    }
-    if (is_no_longer_requested(options, record)) return fmt::format("served volume {}", record.volume_name());
-  }
-  return std::nullopt;
+  return find_export_conflict(options, state);
 }
 
 Status make_socket_error(const std::string& socket_path, std::string_view conflict) {
@@ -44,7 +48,7 @@ Status check_socket_owner(const DaemonOptions& options, const DaemonPlatform& pl
   const uint64_t socket_id = platform.get_socket_file_id(socket_path);
   if (const auto conflict = socket_id == 0 ? std::nullopt : find_socket_conflict(options, state, socket_id))
     return make_socket_error(socket_path, *conflict);
-  // The state has one socket path, so the removal of a second socket would lift the limits of the first.
+  // The state has one socket path, so the first socket would belong to no daemon.
   const bool has_names =
       !state.nbd_name_restrictions().empty() ||
       !std::ranges::all_of(state.exports(), &std::string::empty, &pb::ExportRecord::nbd_export_name);
@@ -54,20 +58,20 @@ Status check_socket_owner(const DaemonOptions& options, const DaemonPlatform& pl
                                                                 options.state_directory.string()));
 }
 
-// Only the absence of a socket file that a daemon is known to have left is the operator's statement.
-bool was_socket_removed(const DaemonPlatform& platform, const pb::DaemonState& state) {
-  return !state.nbd_socket_path().empty() && state.nbd_socket_id() != 0 &&
-         !platform.has_socket_file(state.nbd_socket_path());
-}
-
+// Without the operator's statement, it removes only those that a reboot has ended.
 void remove_nbd_clients(const DaemonOptions& options, DaemonPlatform& platform, pb::DaemonState& state) {
-  state.clear_nbd_name_restrictions();
-  state.clear_nbd_socket_path();
-  state.clear_nbd_socket_id();
+  const auto has_ended = [&](const auto& owner) {
+    return options.forgets_nbd_clients || owner.has_only_local_clients();
+  };
+  auto& restrictions = *state.mutable_nbd_name_restrictions();
+  for (auto entry = restrictions.begin(); entry != restrictions.end();)
+    entry = has_ended(entry->second) ? restrictions.erase(entry) : std::next(entry);
   for (pb::ExportRecord& record : *state.mutable_exports()) {
+    if (!has_ended(record)) continue;
     record.clear_nbd_export_name();
     record.clear_nbd_client_loss();
     record.clear_was_selected_as_default();
+    record.clear_keeps_default_name();
     record.clear_has_refused_late_resend();
     if (!options.has_control_socket) platform.remove_write_records(record);
   }
@@ -81,7 +85,7 @@ void mark_nbd_clients_interrupted(pb::DaemonState& state) {
   }
 }
 
-// Leaves only the name restrictions.
+// Leaves the restrictions of their names.
 void remove_exports(pb::DaemonState& state) {
   NbdNames names;
   names.restore_state(state);
@@ -89,7 +93,8 @@ void remove_exports(pb::DaemonState& state) {
     if (record.nbd_client_loss() != pb::NBD_CLIENT_LOSS_NONE)
       names.restrict_selected_names(record, NbdNames::Successor::kSameVolumeReadOnly);
   }
-  state.Clear();
+  state.clear_exports();
+  state.clear_nbd_name_restrictions();
   names.save_state(state);
 }
 
@@ -112,9 +117,15 @@ Status select_resumed_state(const DaemonOptions& options, DaemonPlatform& platfo
   if (!state.is_drained()) {
     if (is_rule_enabled(ProtocolRule::kF3SocketOwner))
       TWINBLOCK_RETURN_IF_ERROR(check_socket_owner(options, platform, state));
-    if (was_socket_removed(platform, state)) remove_nbd_clients(options, platform, state);
+    const bool are_clients_stopped =
+        options.forgets_nbd_clients ||
+        (platform.is_from_earlier_boot(state) && !state.nbd_socket_path().empty() &&
+         !platform.has_socket_file(state.nbd_socket_path()));
+    if (are_clients_stopped) remove_nbd_clients(options, platform, state);
     mark_nbd_clients_interrupted(state);
-    if (!options.has_control_socket && !platform.has_socket_file(get_nbd_socket_path(options)))
+    // Without a socket path, the last process ended before any client could connect.
+    if (!options.has_control_socket &&
+        (are_clients_stopped || state.nbd_socket_path().empty() || find_export_conflict(options, state)))
       remove_exports(state);
   }
   if (state.exports().empty() || state.node_name() == options.node_name) return {};

@@ -1,8 +1,9 @@
 // The state of `twinblock serve VOLUME --nbd SOCKET`, which has no state directory of the user's choice.
 //
 // An NBD client that reconnects cannot tell a new attachment from its old one, and a command line does not
-// show whether a person or a supervisor ran it. So a start that finds the socket of a crashed process resumes
-// that process's attachments under rule F3. Removing the socket is how a user asks for a new attachment.
+// show whether a person or a supervisor ran it. So a start that finds the state of a crashed process resumes
+// that process's attachments under rule F3. A supervisor may also remove the socket, so its absence
+// proves nothing before a reboot. A user asks for a new attachment with --forget-nbd-clients.
 #pragma once
 
 #include "frontend/daemon/daemon.h"

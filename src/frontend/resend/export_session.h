@@ -72,8 +72,13 @@ class ExportSession : public AutoUnlinkHook {
   void set_peer_kind(PeerKind kind) {
     peer_kind_ = kind;
     ignores_delivery_ = may_be_relay();
+    if (may_be_relay()) std::ignore = export_->record_relay();  // Each write repeats it.
   }
   void set_peer_process(const PeerProcess& process);
+  // F5: an original can wait unparsed on a connection that this session replaces. A new session calls the
+  // first function once its peer is known, and starts no command while the second returns true.
+  void mark_replaced_input();
+  bool poll_replaced_input();
   // Whether the commands show that they come from Linux, whatever lies in between.
   void set_linux_client(bool is_linux) { has_linux_client_ = is_linux; }
   // F3: whether a client may hold writes although the peer has ended the session with none outstanding.

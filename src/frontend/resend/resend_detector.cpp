@@ -78,7 +78,10 @@ void ResendDetector::record_unparsed_write(Kind kind) {
   records_.retain_matched_records();
 }
 
-void ResendDetector::prepare_write() { session_.update_peer_kind(); }
+Status ResendDetector::prepare_write() {
+  session_.update_peer_kind();
+  return session_.may_be_relay() ? export_.record_relay() : Status();
+}
 
 void ResendDetector::limit_records() {
   if (!records_.limit_abandoned_writes())

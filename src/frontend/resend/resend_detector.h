@@ -56,7 +56,7 @@ class ResendDetector {
   void record_read(const ByteRange& range, const OperationGate::Operation& operation);
 
   // Call it once before each write.
-  void prepare_write();
+  Status prepare_write();
   // Call it before each admission of a write. It fails the export if there are too many records.
   void limit_records();
   void record_refused_write(const ExportWrite& write, bool is_aborted);

@@ -6,6 +6,9 @@ import os
 import shutil
 import signal
 import struct
+import subprocess
+import sys
+from pathlib import Path
 from types import SimpleNamespace
 
 import nbd
@@ -182,3 +185,44 @@ def test_nbdkit_that_exits_during_the_upgrade_confirms_nothing(cluster):
 
     kill_during_planned_restart(cluster, daemon, SimpleNamespace(kill=disconnect_and_kill))
     assert read_and_overwrite(daemon).write_bytes(OLD_BLOCK) == errno.EIO
+
+
+@pytest.mark.parametrize("restart_kind", ["planned", "crash"])
+def test_running_export_keeps_the_empty_name_until_its_end(cluster, restart_kind):
+    daemon = Daemon(cluster)
+    daemon.attach("first")
+    # fio closes without NBD_CMD_DISC, which leaves a restriction of the name.
+    run_program("fio", "--name=job", "--ioengine=nbd", f"--uri={daemon.get_uri('')}", "--size=64k")
+    daemon.run("detach", "first")
+    daemon.attach("first")
+    upgrade_daemon(daemon, restart_kind)
+    for _ in range(2):
+        handle = connect_nbd(daemon.get_uri(""))
+        handle.pwrite(NEW_BLOCK, 0)
+        handle.shutdown()
+        daemon.restart(restart_kind)
+    daemon.run("detach", "first")
+    daemon.attach("first")
+    with pytest.raises(nbd.Error):
+        connect_nbd(daemon.get_uri(""))
+
+
+def test_connection_that_an_exited_nbd_client_has_given_to_the_kernel_stays_direct(cluster, exit_stack):
+    daemon = Daemon(cluster)
+    daemon.attach("first")
+
+    def connect_as_nbd_client(connection, path):
+        program = f"import socket; socket.socket(fileno={connection.fileno()}).connect({path!r})"
+        child = subprocess.Popen([sys.executable, "-c", program], pass_fds=[connection.fileno()])
+        assert child.wait() == 0
+        # This kernel may have no nbd driver. The mount is in the test's own namespace.
+        run_program("mount", "--make-rprivate", "/")
+        run_program("mount", "-t", "tmpfs", "tmpfs", "/sys/block")
+        exit_stack.callback(run_program, "umount", "/sys/block")
+        Path("/sys/block/nbd0").mkdir()
+        Path("/sys/block/nbd0/pid").write_text(f"{child.pid}\n")
+
+    client = PipelinedNbdClient(daemon.socket_path, "first", connect=connect_as_nbd_client)
+    upgrade_daemon(daemon, "planned")
+    assert client.write_bytes(OLD_BLOCK) == 0
+    wait_for_record_removal(daemon.state_directory)

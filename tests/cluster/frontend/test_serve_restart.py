@@ -1,12 +1,14 @@
 """`twinblock serve VOLUME --nbd SOCKET`, started again on the same socket as a supervisor would."""
 
 import os
+import shutil
 import signal
 
 import nbd
 import pytest
 
 from frontend_support import connect_nbd
+from harness.known_issue import expect_defect, known_issue
 from harness.machine import TWINBLOCK, wait_until
 
 BLOCK = b"x" * 4096
@@ -42,8 +44,7 @@ def test_exclusive_volume_resumes_after_a_crash(cluster, socket_path):
     assert handle.pread(len(BLOCK), 0) == BLOCK
     handle.shutdown()
     assert server.terminate() == 0
-    socket_path.unlink()  # It remained because of the crash.
-    server, (uri,) = start_server(cluster, socket_path)
+    server, (uri,) = start_server(cluster, socket_path, "--forget-nbd-clients")  # Those of the crash.
     connect_nbd(uri).shutdown()
     assert server.terminate() == 0
     assert list(socket_path.parent.iterdir()) == []
@@ -119,8 +120,7 @@ def test_client_that_outlives_a_stop_does_not_reach_a_new_volume_of_the_same_nam
         connect_nbd(uri)
     assert connect_nbd(new_uri).pread(len(BLOCK), 0) == bytes(len(BLOCK))
     assert server.terminate() == 0
-    socket_path.unlink()
-    assert start_server(cluster, socket_path)[1] == [uri]
+    assert start_server(cluster, socket_path, "--forget-nbd-clients")[1] == [uri]
 
 
 @pytest.mark.parametrize("mode", ["exclusive", "shared"])
@@ -132,11 +132,13 @@ def test_restart_is_refused_if_a_client_could_replay_old_writes(cluster, socket_
     connect_nbd(other.get_uri()).pwrite(BLOCK, 0)
     assert other.terminate() == 0
 
-    for _ in range(2):
-        result = cluster.run("serve", "volume", nbd=socket_path, mode=mode, preempt=True, check=False)
-        assert result.returncode == 1 and f"remove {socket_path}" in result.stderr
-    socket_path.unlink()
-    start_server(cluster, socket_path, "--mode", mode)
+    for removes_socket in (False, False, True, False):
+        if removes_socket:
+            socket_path.unlink()
+        options = {"mode": mode, "preempt": True, "check": False, "timeout_seconds": 30}
+        result = cluster.run("serve", "volume", nbd=socket_path, **options)
+        assert result.returncode == 1 and "--forget-nbd-clients" in result.stderr
+    start_server(cluster, socket_path, "--mode", mode, "--forget-nbd-clients")
     assert connect_nbd(uri).pread(len(BLOCK), 0) == BLOCK
 
 
@@ -175,7 +177,7 @@ def test_socket_that_another_process_has_replaced_is_refused(cluster, socket_pat
     assert result.returncode == 1 and f"remove {socket_path}" in result.stderr
 
 
-def test_name_of_a_failed_export_stays_unused_until_the_socket_is_removed(cluster, socket_path):
+def test_name_of_a_failed_export_stays_unused_until_its_clients_are_forgotten(cluster, socket_path):
     cluster.create_volume("volume")
     server, (uri,) = start_server(cluster, socket_path, "--node", "fenced")
     handle = connect_nbd(uri)
@@ -183,15 +185,40 @@ def test_name_of_a_failed_export_stays_unused_until_the_socket_is_removed(cluste
     with pytest.raises(nbd.Error):
         handle.pwrite(BLOCK, 0)
     del handle  # A client between two reconnects has no connection either.
-    for _ in range(2):
+    for removes_socket in (False, False, True):
         assert server.terminate() == 0
+        if removes_socket:
+            socket_path.unlink()
         server, (new_uri,) = start_server(cluster, socket_path)
         connect_nbd(new_uri).pwrite(BLOCK, 0)
         with pytest.raises(nbd.Error):
             connect_nbd(uri)
     assert server.terminate() == 0
+    assert start_server(cluster, socket_path, "--forget-nbd-clients")[1] == [uri]
+
+
+def test_export_resumes_under_its_name_after_a_supervisor_has_removed_the_socket(cluster, socket_path):
+    cluster.create_volume("volume")
+    server, endpoints = start_server(cluster, socket_path, "--nvme-tcp", "0")
+    server.kill()
     socket_path.unlink()
-    assert start_server(cluster, socket_path)[1] == [uri]
+    # The subsystem's name shows that it is the same export.
+    assert start_server(cluster, socket_path, "--nvme-tcp", "0")[1] == endpoints
+
+
+@known_issue("without its state directory, a daemon cannot know the clients of its predecessor")
+def test_name_of_a_fenced_export_stays_unused_after_the_removal_of_the_state(cluster, socket_path):
+    cluster.create_volume("volume")
+    server, (uri,) = start_server(cluster, socket_path, "--node", "fenced")
+    handle = connect_nbd(uri)
+    server.kill()
+    del handle
+    cluster.run("volume", "fence", "volume", node="fenced")
+    socket_path.unlink()
+    shutil.rmtree(socket_path.with_name("nbd.sock.state"))
+    _, (new_uri,) = start_server(cluster, socket_path, "--node", "fenced")
+    with expect_defect():
+        assert new_uri != uri
 
 
 @pytest.mark.parametrize("has_state_directory", [True, False])

@@ -149,18 +149,22 @@ Task<> FrontEndMachine::run_operator() {
   }
 }
 
-// If the last start was refused, the operator may do what its message says: stop the clients, and remove the
-// socket.
+// If the last start was refused, the operator may do what its message says: stop the clients, remove the
+// socket, and pass --forget-nbd-clients.
 void FrontEndMachine::start_daemon() {
+  bool forgets_nbd_clients = false;
   if (!daemon_.get_start_status().is_ok()) {
     if (options_.has_control_socket) options_.initial_exports.clear();
     if (draw_boolean(context_.random)) {
       for (const auto& session : sessions_) session->end_session(false);
       sockets_.remove_socket_files();
+      forgets_nbd_clients = true;
       draw_command_line();
     }
   }
-  if (client_.is_running()) daemon_.start(options_);
+  DaemonOptions options = options_;
+  options.forgets_nbd_clients = forgets_nbd_clients;
+  if (client_.is_running()) daemon_.start(std::move(options));
 }
 
 Task<> FrontEndMachine::attach_volume(const VolumeScenario& volume) {
