@@ -365,7 +365,7 @@ void Node::report_observed_commits(const pb::TopologyDelta& delta) {
   for (const auto& [id, attachment] : attachments_) attachment->get_control().collect_queue_observations();
   pb::ControlMessage message;
   for (pb::ObservedCommit commit : delta.commit_queries()) {
-    commit.set_commit_sequence(groups_.get_observed_commit(GroupId{commit.group_id()}, commit.incarnation()));
+    commit.set_commit_sequence(groups_.get_observed_commit(commit));
     *message.mutable_node_report()->add_observed_commits() = std::move(commit);
   }
   send_to_manager(message);

@@ -106,22 +106,29 @@ GroupDirectory::ObservedCommits GroupDirectory::list_observed_commits(MirrorGrou
   for (int index = 0; index < group.get_membership().get_replica_count(); ++index) {
     const MirrorGroup::Replica& replica = group.get_replica(index);
     for (const auto& [volume_id, sequence] : replica.commit_sequences) {
-      uint64_t& highest_sequence = commits[replica.history.incarnation];
+      uint64_t& highest_sequence = commits[{replica.history.incarnation, replica.history.drive_checksum}];
       highest_sequence = std::max(highest_sequence, sequence);
     }
   }
   return commits;
 }
 
-uint64_t GroupDirectory::get_observed_commit(GroupId id, uint64_t incarnation) const {
-  const auto released = released_commits_.find(id);
-  const uint64_t sequence = released != released_commits_.end() && released->second.contains(incarnation)
-                                ? released->second.at(incarnation)
-                                : 0;
-  const auto entry = groups_.find(id);
-  return entry == groups_.end()
-             ? sequence
-             : std::max(sequence, list_observed_commits(*entry->second.lock())[incarnation]);
+uint64_t GroupDirectory::get_observed_commit(const pb::ObservedCommit& query) const {
+  uint64_t highest_sequence = 0;
+  const auto add_commits = [&](const ObservedCommits& commits) {
+    for (const auto& [key, sequence] : commits) {
+      const auto [incarnation, drive_checksum] = key;
+      if (incarnation == query.incarnation() &&
+          (!query.has_drive_checksum() || drive_checksum == query.drive_checksum()))
+        highest_sequence = std::max(highest_sequence, sequence);
+    }
+  };
+  const GroupId id{query.group_id()};
+  if (const auto entry = released_commits_.find(id); entry != released_commits_.end())
+    add_commits(entry->second);
+  if (const auto entry = groups_.find(id); entry != groups_.end())
+    add_commits(list_observed_commits(*entry->second.lock()));
+  return highest_sequence;
 }
 
 void GroupDirectory::update_group(const pb::GroupRecord& record) {

@@ -11,6 +11,7 @@
 #include "client/mirror/replica_latency.h"
 #include "client/transport/connection_pool.h"
 #include "protocol/group_record.h"
+#include "protocol/node_control.pb.h"
 
 namespace twinblock {
 
@@ -148,13 +149,14 @@ class GroupDirectory {
   void update_group(const pb::GroupRecord& record);
   std::vector<const MirrorGroup*> list_groups() const;
   // E6. The highest commit sequence in the replies of a replica, also if a fence has released its group.
-  uint64_t get_observed_commit(GroupId id, uint64_t incarnation) const;
+  uint64_t get_observed_commit(const pb::ObservedCommit& query) const;
   void visit_groups(const auto& visit) {
     for (const auto& [id, group] : groups_) visit(*group.lock());
   }
 
  private:
-  using ObservedCommits = std::map<uint64_t, uint64_t>;  // By incarnation.
+  // By incarnation and drive checksum. Each drive of a target has its own sequence.
+  using ObservedCommits = std::map<std::pair<uint64_t, uint32_t>, uint64_t>;
 
   static ObservedCommits list_observed_commits(MirrorGroup& group);
 

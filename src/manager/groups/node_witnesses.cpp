@@ -5,6 +5,7 @@
 #include "base/simulation_hooks.h"
 #include "manager/health/drive_witnesses.h"
 #include "manager/volumes/attachment_registry.h"
+#include "protocol/drive_checksum.h"
 
 namespace twinblock::manager {
 
@@ -42,6 +43,7 @@ void NodeWitnesses::start_query(const Group& group, Query& query) {
         pb::ObservedCommit& commit = *node->requests.add_commit_queries();
         commit.set_group_id(to_integer(group.get_id()));
         commit.set_incarnation(replica.incarnation());
+        commit.set_drive_checksum(compute_drive_checksum(replica.drive_uuid()));
       }
       outbox_.send_delta(*node);
     }

@@ -136,5 +136,15 @@ TEST_F(MovedReplicaTest, AbsentAttachmentAcceptsIntactReplicasAfterAMoveAndARest
   EXPECT_EQ(read_after_reconnect(), ErrorCode::kOk);
 }
 
+TEST_F(MovedReplicaTest, CommitsThatANodeHasSeenOnTheFormerDrivesDelayNoMerge) {
+  ASSERT_EQ(wait_for(start_io(client_->volume->detach())), ErrorCode::kOk);
+  client_->volume.reset();
+  move_within_targets(2);
+  const auto attachment = simulation_.run_task(client_->node->attach({.volume_name = "data"}));
+  ASSERT_TRUE(attachment.is_ok());
+  restart_targets();
+  wait_until_healthy();
+}
+
 }  // namespace
 }  // namespace twinblock
