@@ -164,6 +164,7 @@ class ForkedGroup final : public Extension {
       request.mutable_confirm_drives();
       if (attempt > 0) std::ignore = run_command(request);
       request.mutable_confirm_metadata()->set_accept_unproven_groups(!may_salvage);
+      request.mutable_confirm_metadata()->set_accept_data_loss(!may_salvage);
       std::ignore = run_command(request);
       if (may_salvage) {
         pb::SalvageVolume& salvage = *request.mutable_salvage_volume();

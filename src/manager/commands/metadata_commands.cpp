@@ -59,6 +59,8 @@ Result<pb::AdminReply> confirm_drives(const LeaderComponents& leader, const pb::
 }
 
 Result<pb::AdminReply> confirm_metadata(const LeaderComponents& leader, const pb::ConfirmMetadata& request) {
+  if (request.accept_unproven_groups() && !request.accept_data_loss())
+    TWINBLOCK_RETURN_IF_ERROR(check_claimed_epochs(leader.state));
   const auto former_voters = leader.quorum.confirm_metadata();
   if (!former_voters.is_ok()) return former_voters.get_status();
   rule_out_missed_volumes(leader.state);

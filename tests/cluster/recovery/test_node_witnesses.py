@@ -37,7 +37,8 @@ def test_rebooted_mirrors_wait_only_if_all_lack_a_commit_that_a_node_has_seen(st
         erase_target_counters(cluster, target_id)
     cluster.start()
     if restored_count == 2:
-        wait_for_problem(cluster, wait_cause="unproven_replica")
+        problem = wait_for_problem(cluster, wait_cause="unproven_replica", targets=[])
+        assert "a node has seen commits that all copies lack" in problem["description"]
         server.kill()
         cluster.kill("manager-1")
         cluster.start()
@@ -46,6 +47,16 @@ def test_rebooted_mirrors_wait_only_if_all_lack_a_commit_that_a_node_has_seen(st
     cluster.wait_until_healthy()
     server.kill()
     assert read_block(cluster) == (OLD_BLOCK if restored_count == 2 else NEW_BLOCK)
+
+
+def assert_node_contradicts_acceptance(cluster):
+    problem = wait_for_problem(cluster, wait_cause="incomplete_recovery", targets=[])
+    claim = f"node {problem['nodes'][0]} has seen epoch"
+    assert claim in problem["description"]
+    assert "recovery" not in problem["description"]
+    result = cluster.run("cluster", "confirm-metadata", accept_unproven_groups=True, check=False)
+    assert result.returncode == 1
+    assert claim in result.stderr
 
 
 def test_targets_that_were_restored_with_the_metadata_wait_if_a_node_knows_a_later_epoch(start_cluster):
@@ -66,11 +77,12 @@ def test_targets_that_were_restored_with_the_metadata_wait_if_a_node_knows_a_lat
     for target_id in old_ids:
         restore_drive_image(cluster, target_id)
     start_processes(cluster, "manager-1", *old_ids)
-    wait_for_problem(cluster, wait_cause="incomplete_recovery", targets=[])
+    assert_node_contradicts_acceptance(cluster)
     server.kill()
     cluster.kill("manager-1")
     start_processes(cluster, "manager-1")
-    wait_for_problem(cluster, wait_cause="incomplete_recovery", targets=[])
+    wait_for_running_targets(cluster, 2)
+    assert_node_contradicts_acceptance(cluster)
 
     cluster.run("credential", "revoke", 12345)  # Waits until the targets have stored the target list.
     cluster.kill("manager-1")
