@@ -37,6 +37,15 @@ uint64_t finish_isal_call(uint64_t checksum) {
   return checksum;
 }
 
+// ISA-L 2.30 selects its carry-less CRC-64 code by SSE4.2 alone, and common VM processors lack PCLMULQDQ.
+bool supports_vector_crc64() {
+#if defined(__x86_64__)
+  return __builtin_cpu_supports("pclmul");
+#else
+  return true;
+#endif
+}
+
 unsigned char* to_isal_pointer(ByteSpan bytes) {
   return reinterpret_cast<unsigned char*>(const_cast<std::byte*>(bytes.data()));
 }
@@ -55,11 +64,13 @@ uint32_t compute_crc32c(ByteSpan bytes, uint32_t previous) {
 }
 
 uint64_t compute_normal_crc64(ByteSpan bytes) {
-  return finish_isal_call(crc64_jones_norm(0, to_isal_pointer(bytes), bytes.size()));
+  const auto compute = supports_vector_crc64() ? crc64_jones_norm : crc64_jones_norm_base;
+  return finish_isal_call(compute(0, to_isal_pointer(bytes), bytes.size()));
 }
 
 uint64_t compute_reflected_crc64(ByteSpan bytes) {
-  return finish_isal_call(crc64_jones_refl(0, to_isal_pointer(bytes), bytes.size()));
+  const auto compute = supports_vector_crc64() ? crc64_jones_refl : crc64_jones_refl_base;
+  return finish_isal_call(compute(0, to_isal_pointer(bytes), bytes.size()));
 }
 
 }  // namespace twinblock

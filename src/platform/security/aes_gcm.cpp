@@ -56,7 +56,14 @@ const IMB_MGR* get_manager() {
   static const IMB_MGR* const kManager = [] {
     IMB_MGR* const manager = alloc_mb_mgr(0);
     TWINBLOCK_CHECK(manager != nullptr && IpsecAesGcm::is_supported());
-    init_mb_mgr_auto(manager, nullptr);
+    // init_mb_mgr_auto() ignores whether the kernel has enabled AVX, and that its AVX2 code uses MOVBE.
+    if (__builtin_cpu_supports("x86-64-v4")) {
+      init_mb_mgr_avx512(manager);
+    } else if (__builtin_cpu_supports("x86-64-v3")) {
+      init_mb_mgr_avx2(manager);
+    } else {
+      init_mb_mgr_sse(manager);
+    }
     TWINBLOCK_CHECK(manager->gcm128_enc != nullptr);
     return manager;
   }();
@@ -67,7 +74,7 @@ const IMB_MGR* get_manager() {
 
 bool IpsecAesGcm::is_supported() {
   return __builtin_cpu_supports("aes") && __builtin_cpu_supports("pclmul") &&
-         __builtin_cpu_supports("sse4.2");
+         __builtin_cpu_supports("x86-64-v2");
 }
 
 void IpsecAesGcm::set_key(const AesKey& key) {
