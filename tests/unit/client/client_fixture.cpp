@@ -16,7 +16,7 @@ void ClientTest::restart_manager() {
                                       {.manager_name = "manager-1",
                                        .listen_address = kManagerAddress,
                                        .overcommit_ratio = 100'000,
-                                       .groups_per_volume = 1}));
+                                       .groups_per_volume = groups_per_volume_}));
 }
 
 void ClientTest::SetUp() {

@@ -68,6 +68,7 @@ class ClientTest : public testing::Test {
   // Counts the requests that clients have sent since requests_ was cleared.
   size_t count_requests(Opcode opcode, const Target* destination = nullptr) const;
 
+  uint32_t groups_per_volume_ = 1;
   sim::Simulation simulation_{1 + static_cast<uint64_t>(GTEST_FLAG_GET(random_seed))};
   sim::Fabric& fabric_ = simulation_.get_fabric();
   std::vector<SentRequest> requests_;
