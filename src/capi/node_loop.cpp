@@ -69,6 +69,11 @@ Result<std::unique_ptr<NodeLoop>> NodeLoop::create_queue_loop() const {
   return loop;
 }
 
+const SharedNode*& NodeLoop::get_queue_callback_node() {
+  thread_local const SharedNode* node = nullptr;
+  return node;
+}
+
 Status NodeLoop::start_loop() {
   TWINBLOCK_RETURN_IF_ERROR(has_own_thread_ ? start_thread() : create_state());
   process_hook_.emplace(ProcessHook::Functions{std::bind_front(&NodeLoop::pause_thread, this),
@@ -195,6 +200,10 @@ Status NodeLoop::check_caller(bool is_blocking) const {
   if (is_in_log_handler())
     return {ErrorCode::kInvalidArgument, "a log callback must not use a node or a volume"};
   if (!is_loop_thread()) {
+    // The call could wait for a request of that queue, which nobody polls meanwhile.
+    if (const SharedNode* node = get_queue_callback_node();
+        has_own_thread_ && is_blocking && node != nullptr && node == state_->node->get_shared_node().get())
+      return {ErrorCode::kInvalidArgument, "a callback must not call a blocking function of its node"};
     if (has_own_thread_) return {};
     if (queue_node_) return {ErrorCode::kInvalidArgument, "only the thread that opened the queue may use it"};
     return {ErrorCode::kInvalidArgument,

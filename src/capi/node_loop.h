@@ -65,7 +65,9 @@ class NodeLoop {
   void run_application_callback(Function callback) {
     is_in_callback_ = true;
     activity_mutex_.unlock();
+    const SharedNode* const outer_node = std::exchange(get_queue_callback_node(), queue_node_.get());
     callback();
+    get_queue_callback_node() = outer_node;
     TWINBLOCK_CHECK(!is_inherited() && "a child that was forked inside a callback must not return from it");
     lock_activity().release();
     is_in_callback_ = false;
@@ -85,6 +87,8 @@ class NodeLoop {
 
   // Unlike std::thread::id, it is not reused after the thread has ended.
   static uint64_t get_unique_thread_id();
+  // The node of the queue whose callback this thread is running, or null.
+  static const SharedNode*& get_queue_callback_node();
   Status start_loop();
   Status create_state();
   Status start_thread();

@@ -58,6 +58,29 @@ void run_on_queues(Node& node, const auto& function) {
   }
 }
 
+TEST(Library, BlockingCallFailsInTheCallbackOfAQueue) {
+  Node node;
+  Volume volume(node, "data");
+  Queue queue(node);
+  struct Context {
+    Volume& volume;
+    PendingStatus read_status;
+  } context{volume, {}};
+  Bytes data(kBlock);
+  const auto read_block = [](twinblock_status /*status*/, void* user_data) {
+    auto& [callback_volume, read_status] = *static_cast<Context*>(user_data);
+    Bytes output(kBlock);
+    read_status = callback_volume.read(0, output);
+  };
+  throw_if_error(queue.submit(volume, {.operation = TWINBLOCK_OPERATION_WRITE_ZEROES,
+                                       .size_bytes = kBlock,
+                                       .callback = read_block,
+                                       .user_data = &context}));
+  while (!context.read_status) queue.poll(-1);
+  EXPECT_EQ(context.read_status, TWINBLOCK_INVALID_ARGUMENT);
+  EXPECT_EQ(volume.read(0, data), TWINBLOCK_OK);
+}
+
 // A mutex orders the requests, so each read must return exactly the result of all earlier writes.
 TEST(Library, QueuesTakingTurnsMatchReference) {
   Node node;

@@ -72,6 +72,7 @@ void AttachmentControl::apply_shared_changes() {
   if (is_queue()) update_state(*link_->get_volume_state());
   if (const WriteAccess access = link_->get_access(); access != access_) set_access(access);
   apply_shared_fence();
+  if (const std::optional<bool> is_confirmed = link_->get_detach_result()) end_fence_wait(*is_confirmed);
   if (is_fenced()) return;
   limits_.update_waiting_requests();
   for (const auto& [group_id, channel] : channels_) channel->get_rollback_guard().apply_shared_changes();
@@ -93,7 +94,9 @@ void AttachmentControl::run_tick(TimePoint now) {
 }
 
 void AttachmentControl::handle_pause(Duration gap) {
-  if (mode_ != pb::ATTACHMENT_MODE_SHARED || is_fenced() || gap < get_fence_timeout(state_.volume())) return;
+  if (mode_ != pb::ATTACHMENT_MODE_SHARED || is_fenced()) return;
+  // The state_ of an idle queue is outdated, and apply_shared_changes() must not run inside observe_time().
+  if (gap < get_fence_timeout(is_queue() ? link_->get_volume_state()->volume() : state_.volume())) return;
   mark_coverage("client_self_fence");
   fence(fmt::format("fenced itself after a pause of {} ms", gap / 1ms));
   node_.start_release(get_id(), get_volume_id());
@@ -178,6 +181,7 @@ void AttachmentControl::stop_io(std::string_view reason) {
   for (const auto& [group_id, channel] : channels_) {
     channel->get_group().abort_steps(io_state_.requester);
     channel->get_rollback_guard().end_waits();
+    channel->end_lock_waits();
   }
   fence_notification_.notify_all();
   limits_.end_all_waits();
@@ -251,6 +255,12 @@ Task<> AttachmentControl::track_fence() {
   while (!(co_await node_.detach(get_id(), get_volume_id(), kMaxManagerCallTimeout)).is_ok())
     co_await sleep_for(environment_, kFenceQueryDelay);
   fence_progress_ = FenceProgress::kComplete;
+  fence_notification_.notify_all();
+}
+
+void AttachmentControl::end_fence_wait(bool is_confirmed) {
+  if (fence_progress_ < FenceProgress::kComplete)
+    fence_progress_ = is_confirmed ? FenceProgress::kComplete : FenceProgress::kTimedOut;
   fence_notification_.notify_all();
 }
 
@@ -339,9 +349,8 @@ Task<Status> AttachmentControl::detach() {
   // Unlocks that are still in flight are abandoned: the fence drops the locks.
   fence("is detached");
   Status status = co_await node_.detach(get_id(), get_volume_id(), std::min(timeout, kMaxManagerCallTimeout));
-  if (fence_progress_ < FenceProgress::kComplete)
-    fence_progress_ = status.is_ok() ? FenceProgress::kComplete : FenceProgress::kTimedOut;
-  fence_notification_.notify_all();
+  end_fence_wait(status.is_ok());
+  if (link_) link_->publish_detach_result(status.is_ok());
   while (started_io_count_ > 0) co_await idle_notification_.wait();
   // Otherwise the volume could stay busy for as long as this node lives.
   if (status.get_code() == ErrorCode::kTimeout || status.get_code() == ErrorCode::kUnavailable ||

@@ -132,6 +132,7 @@ class AttachmentControl {
   Task<> run_resumption(AttachmentId resumed_id);
   Task<Status> run_after_group_fence(const IoContext& io, GroupId group_id, Task<Status> operation);
   Task<> track_fence();
+  void end_fence_wait(bool is_confirmed);
   Task<> contact_group(GroupChannel& channel, TimePoint deadline, bool* has_failed = nullptr);
   void release_groups();
 

@@ -97,6 +97,9 @@ class Node final : public MultiQueueNode,
   void remove_attachment(AttachmentId attachment_id) override;
 
   void add_queue_report(QueueReport& report) override;
+  void add_slow_request(const pb::SlowRequest& request) override {
+    slow_requests_.add_request(request, environment_.get_time());
+  }
   void start_detach(AttachmentId attachment_id, VolumeId volume_id, Duration timeout,
                     std::function<void(Status)> on_completion) override {
     tasks_.spawn(complete_call(detach(attachment_id, volume_id, timeout), std::move(on_completion)));
@@ -311,8 +314,6 @@ void Node::add_queue_report(QueueReport& report) {
     if (const auto entry = attachments_.find(id); entry != attachments_.end())
       load.move_counts_to(entry->second->get_control().get_load_meter());
   }
-  for (const pb::SlowRequest& request : report.slow_requests)
-    slow_requests_.add_request(request, environment_.get_time());
   for (const pb::ControlMessage& message : report.manager_messages) send_to_manager(message);
 }
 

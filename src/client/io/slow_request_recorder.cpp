@@ -32,9 +32,11 @@ pb::SlowRequest describe_request(const CompletedRequest& request) {
 }  // namespace
 
 void SlowRequestRecorder::record_request(const CompletedRequest& request, TimePoint now) {
-  for (SlowRequestLog* log : {&recent_, &unreported_}) {
-    if (log->accepts_request(request.latency, now)) log->add_request(describe_request(request), now);
-  }
+  if (!recent_.accepts_request(request.latency, now) && !unreported_.accepts_request(request.latency, now))
+    return;
+  const pb::SlowRequest description = describe_request(request);
+  add_request(description, now);
+  if (on_request_) on_request_(description);
 }
 
 void SlowRequestRecorder::add_request(const pb::SlowRequest& request, TimePoint now) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 
 #include "base/status.h"
@@ -23,13 +24,20 @@ struct CompletedRequest {
 // Keeps the slowest requests of a node, for its application and for the leader.
 class SlowRequestRecorder {
  public:
+  using RequestCallback = std::function<void(const pb::SlowRequest&)>;
+
+  // `on_request` gets each request that record_request() keeps.
+  explicit SlowRequestRecorder(RequestCallback on_request = {}) : on_request_(std::move(on_request)) {}
+
   void record_request(const CompletedRequest& request, TimePoint now);
-  // Adds a result of list_requests() from the recorder of a queue.
+  // Adds a request from the recorder of a queue.
   void add_request(const pb::SlowRequest& request, TimePoint now);
   std::vector<pb::SlowRequest> list_requests(TimePoint now) const { return recent_.list_requests(now); }
   void add_to_report(TimePoint now, pb::PeerReport& report);
+  void clear() { recent_.clear(); }
 
  private:
+  RequestCallback on_request_;
   SlowRequestLog recent_;
   SlowRequestLog unreported_{kMaxReportedSlowRequestCount};
 };

@@ -23,19 +23,14 @@ VersionedWrite::VersionedWrite(const BlockRange& blocks, ByteSpan stable_data)
   }
 }
 
-uint64_t add_to_counter(MutableByteSpan block, size_t offset_bytes, uint64_t addend) {
-  const auto previous_value = load_object<uint64_t>(block.subspan(offset_bytes));
-  const uint64_t value = previous_value + addend;
-  std::ranges::copy(get_object_bytes(value), block.data() + offset_bytes);
-  return previous_value;
-}
-
 bool apply_update(const BlockUpdate& update, MutableByteSpan block) {
+  const MutableByteSpan destination = block.subspan(update.offset_bytes);
   if (update.addition != nullptr) {
-    update.addition->previous_value = add_to_counter(block, update.offset_bytes, update.addition->addend);
+    update.addition->previous_value = load_object<uint64_t>(destination);
+    const uint64_t value = update.addition->previous_value + update.addition->addend;
+    std::ranges::copy(get_object_bytes(value), destination.begin());
     return true;
   }
-  const MutableByteSpan destination = block.subspan(update.offset_bytes);
   if (!update.expected.empty() &&
       std::memcmp(destination.data(), update.expected.data(), update.expected.size()) != 0) {
     return false;

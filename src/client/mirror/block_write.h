@@ -34,8 +34,6 @@ struct BlockUpdate {
   bool allows_gaps() const { return addition != nullptr && addition->allows_gaps; }
 };
 
-// Returns the previous value.
-uint64_t add_to_counter(MutableByteSpan block, size_t offset_bytes, uint64_t addend);
 // Returns false, and changes nothing, on a miscompare.
 bool apply_update(const BlockUpdate& update, MutableByteSpan block);
 // Sets `block` to `base` with the update applied. Fails with kMiscompare or kDataLoss.

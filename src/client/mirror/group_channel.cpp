@@ -184,14 +184,11 @@ Task<Status> GroupChannel::write_exclusively(const IoContext& io, BlockRange ran
 }
 
 Task<Status> GroupChannel::update_block(const IoContext& io, BlockUpdate update) {
-  // L10: the lock owner combines the additions of one attachment too.
-  if (update.allows_gaps() && !io_state_.is_exclusive)
-    co_return co_await locked_writer_.update_block(io, update);
-  // On a shared attachment, this only keeps its own updates from competing for the lock on the targets.
+  // On a shared attachment, this keeps its own updates from competing for the lock on the targets.
   LocalBlockLocks::Lock local_lock(writes_.local_locks, io, update.range, true, &update);
   TWINBLOCK_CO_RETURN_IF_ERROR(co_await local_lock.wait_for_grant());
-  if (!io_state_.is_exclusive) co_return co_await locked_writer_.update_block(io, update);
   if (local_lock.is_update_complete()) co_return Status();
+  if (!io_state_.is_exclusive) co_return co_await locked_writer_.update_block(io, update, local_lock);
 
   // A miscompare is confirmed by a read, because a fenced attachment's cache is out of date.
   const Epoch salvage_epoch = group_->get_last_salvage_epoch();

@@ -17,6 +17,8 @@ class GroupChannel {
 
   MirrorGroup& get_group() const { return *group_; }
   RollbackGuard& get_rollback_guard() { return rollback_guard_; }
+  // Call at the fence. The holder of a local lock may be a queue that nobody polls.
+  void end_lock_waits() { writes_.local_locks.notify_waiters(io_state_.requester); }
   void resend_old_unlocks() { locked_writer_.resend_old_unlocks(); }
 
   // For a prefix of `range`, returns the runs of every replica that are not settled zeros. They may overlap.

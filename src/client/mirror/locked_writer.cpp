@@ -33,15 +33,12 @@ class LockedWriter::BlockLock {
       : range(blocks), id(writer.writes_.take_lock_id()), replica_mask(replicas), writer_(writer) {}
   BlockLock(const BlockLock&) = delete;
   BlockLock& operator=(const BlockLock&) = delete;
-  ~BlockLock() {
-    writer_.io_state_.background_tasks.spawn(writer_.unlock_block({range, id, first_batch_value}));
-  }
+  ~BlockLock() { writer_.io_state_.background_tasks.spawn(writer_.unlock_block({range, id})); }
 
   const BlockRange range;
   const LockId id;
-  const ReplicaMask replica_mask;             // Of the epoch in which it was requested.
-  bool is_write_disproved = false;            // L9: no replica has admitted its write, and none will.
-  std::optional<uint64_t> first_batch_value;  // L10. Set only once the write is acknowledged.
+  const ReplicaMask replica_mask;   // Of the epoch in which it was requested.
+  bool is_write_disproved = false;  // L9: no replica has admitted its write, and none will.
 
  private:
   LockedWriter& writer_;
@@ -50,9 +47,6 @@ class LockedWriter::BlockLock {
 struct LockedWriter::LockedRead {
   Token token{};
   RunBuffer content;
-  uint64_t batch_sum = 0;  // L10: of the other additions that the write must include.
-  std::optional<uint64_t>
-      combined_value;  // L10: another holder has made the addition, and nothing is locked.
 
   Version get_version() const { return content.runs.empty() ? Version{} : content.runs.front().version; }
 };
@@ -80,10 +74,6 @@ Task<> LockedWriter::unlock_block(BlockUnlock unlock) {
     const EpochContext context(io, group_);
     ReplicaFanOut fan_out(context, unlock.range);
     fan_out.get_header().lock_id = unlock.lock_id;
-    if (unlock.first_batch_value) {
-      fan_out.get_header().flags |= kUnlockCompletesBatch.mask;
-      fan_out.get_header().grant_count = *unlock.first_batch_value;
-    }
     if (context.members.is_serving) {
       fan_out.send(context.members.all, Opcode::kUnlock);
     } else {
@@ -97,7 +87,7 @@ Task<> LockedWriter::unlock_block(BlockUnlock unlock) {
 
 // Fails with kLockBusy if a try-lock failed.
 Task<Status> LockedWriter::lock_and_read(const EpochContext& context, const BlockLock& lock,
-                                         const BlockUpdate& update, LockedRead& read) {
+                                         LockedRead& read) {
   Environment& environment = context.io.get_environment();
   const int owner = context.members.get_lock_owner();
   const ReadMode version_mode =
@@ -109,23 +99,10 @@ Task<Status> LockedWriter::lock_and_read(const EpochContext& context, const Bloc
   ReplicaFanOut fan_out(context, lock.range, &views);
   fan_out.get_header().lock_id = lock.id;
   if (!is_owner_first) fan_out.get_header().flags |= kRequestTryLock;
-  if (update.allows_gaps()) {
-    fan_out.get_header().flags |= kLockCombinesAdditions.mask;
-    fan_out.get_header().argument = update.offset_bytes;
-    fan_out.get_header().grant_count = update.addition->addend;
-  }
   fan_out.send(to_mask(owner), Opcode::kLock, ReadMode::kData);
   if (is_owner_first) {
     TWINBLOCK_CO_RETURN_IF_ERROR(co_await fan_out);
     if (fan_out.get_refused_mask() != 0) co_return ErrorCode::kLockBusy;
-    if (const ReplyHeader& reply = fan_out.get_reply(owner);
-        update.allows_gaps() && (reply.flags & kReplyAdditionCombined) != 0) {
-      contended_until_ = environment.get_time() + kContentionWindow;
-      TWINBLOCK_CO_RETURN_IF_ERROR(rollback_guard_.record_read(context, lock.range.segment,
-                                                               to_span(views[owner].content.runs)));  // C5
-      read.combined_value = to_integer(reply.range_lock_token);
-      co_return Status();
-    }
   }
   fan_out.send(context.members.all & ~to_mask(owner), Opcode::kLock, version_mode);
   TWINBLOCK_CO_RETURN_IF_ERROR(co_await fan_out);
@@ -140,7 +117,6 @@ Task<Status> LockedWriter::lock_and_read(const EpochContext& context, const Bloc
     TWINBLOCK_CO_RETURN_IF_ERROR(co_await fan_out);
   }
   read.token = fan_out.get_reply(owner).token;
-  if (update.allows_gaps()) read.batch_sum = to_integer(fan_out.get_reply(owner).range_lock_token);
   co_return co_await resolve_views(context, lock.range, views, read.content);
 }
 
@@ -185,17 +161,19 @@ Task<> LockedWriter::track_lock_holder(const IoContext& io, BlockRange range, St
   }
 }
 
-Task<Status> LockedWriter::update_block(const IoContext& io, const BlockUpdate& update) {
+Task<Status> LockedWriter::update_block(const IoContext& io, const BlockUpdate& update,
+                                        LocalBlockLocks::Lock& local_lock) {
   Status conflict;
   TaskScope holder_query(io.get_environment());
   holder_query.spawn(track_lock_holder(io, update.range, conflict));
-  const Status status = co_await run_update(io, update);
+  const Status status = co_await run_update(io, update, local_lock);
   if (status.get_code() != ErrorCode::kTimeout || conflict.get_code() != ErrorCode::kLockBusy)
     co_return status;
   co_return group_.make_timeout_error(conflict.get_message());
 }
 
-Task<Status> LockedWriter::run_update(const IoContext& io, const BlockUpdate& update) {
+Task<Status> LockedWriter::run_update(const IoContext& io, const BlockUpdate& update,
+                                      LocalBlockLocks::Lock& local_lock) {
   struct SentWrite {
     Version base_version;
     Version own_version;
@@ -221,11 +199,7 @@ Task<Status> LockedWriter::run_update(const IoContext& io, const BlockUpdate& up
 
     BlockLock lock(*this, update.range, context.members.all);
     LockedRead read;
-    Status status = co_await lock_and_read(context, lock, update, read);
-    if (read.combined_value) {
-      update.addition->previous_value = *read.combined_value;
-      co_return Status();
-    }
+    Status status = co_await lock_and_read(context, lock, read);
     if (status.get_code() == ErrorCode::kLockBusy) {
       mark_coverage("client_try_lock_failed");
       backoff = std::clamp(2 * backoff, kMinimumBackoff, kMaximumBackoff);
@@ -252,7 +226,7 @@ Task<Status> LockedWriter::run_update(const IoContext& io, const BlockUpdate& up
       if (sent) mark_coverage("l4_redo");
       sent = {base_version, {base_version.major, to_integer(read.token)}};  // L2
       TWINBLOCK_CO_RETURN_IF_ERROR(merge_update(update, read.content, sent->block));
-      if (update.allows_gaps()) add_to_counter(sent->block, update.offset_bytes, read.batch_sum);
+      if (update.allows_gaps()) local_lock.merge_waiting_additions(sent->block);
       if (is_redundant_zero_update(update, read.content)) {
         if (!may_be_replaced_by_recovery(read.content, context.members.epoch)) co_return Status();
         // Adjacent blocks get the same version, so that they share a map entry.
@@ -269,10 +243,9 @@ Task<Status> LockedWriter::run_update(const IoContext& io, const BlockUpdate& up
       const EpochContext write_context(io, group_);
       status = co_await write_under_lock(write_context, lock, write);
     } while (status.get_code() == ErrorCode::kStaleEpoch);
-    if (status.is_ok() && update.allows_gaps())
-      lock.first_batch_value = update.addition->previous_value + update.addition->addend;
+    if (status.is_ok() && update.allows_gaps()) local_lock.complete_merged_updates();
     if (status.get_code() != ErrorCode::kLockNotHeld) co_return status;
-    if (update.allows_gaps()) sent.reset();  // The next grant has another batch.
+    if (update.allows_gaps()) sent.reset();  // L10: the next write has another batch.
     if (is_first_write && lock.is_write_disproved) {
       mark_coverage("l9_write_disproved");
       sent.reset();

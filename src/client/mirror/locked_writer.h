@@ -13,7 +13,9 @@ class LockedWriter {
   LockedWriter(AttachmentIoState& io_state, MirrorGroup& group, RollbackGuard& rollback_guard,
                WriteState& writes);
 
-  Task<Status> update_block(const IoContext& io, const BlockUpdate& update);
+  // `local_lock` is the granted lock of `update`.
+  Task<Status> update_block(const IoContext& io, const BlockUpdate& update,
+                            LocalBlockLocks::Lock& local_lock);
   // Q4: call on each tick of a node with queues.
   void resend_old_unlocks();
 
@@ -21,10 +23,9 @@ class LockedWriter {
   class BlockLock;
   struct LockedRead;
 
-  Task<Status> run_update(const IoContext& io, const BlockUpdate& update);
+  Task<Status> run_update(const IoContext& io, const BlockUpdate& update, LocalBlockLocks::Lock& local_lock);
   Task<> track_lock_holder(const IoContext& io, BlockRange range, Status& conflict);
-  Task<Status> lock_and_read(const EpochContext& context, const BlockLock& lock, const BlockUpdate& update,
-                             LockedRead& read);
+  Task<Status> lock_and_read(const EpochContext& context, const BlockLock& lock, LockedRead& read);
   Task<Status> write_under_lock(const EpochContext& context, BlockLock& lock, const VersionedWrite& write);
   Task<> unlock_block(BlockUnlock unlock);
 

@@ -66,7 +66,10 @@ class Queue final : public ClientQueue, private NodeServices {
   TargetReporter target_reporter_{connections_, groups_};
   IoMetrics read_metrics_;
   IoMetrics write_metrics_;
-  SlowRequestRecorder slow_requests_;
+  // An idle queue has no tick, so it passes each on at once. The recorder only limits their rate.
+  SlowRequestRecorder slow_requests_{[this](const pb::SlowRequest& request) {
+    node_->call_handler([request](SharedNode::Handler& node) { node.add_slow_request(request); });
+  }};
   std::shared_ptr<const pb::CredentialRevocations> revocations_;
   std::map<AttachmentId, std::unique_ptr<VolumeAttachment>> attachments_;
 };
@@ -105,7 +108,7 @@ void Queue::send_report(std::vector<pb::ControlMessage> manager_messages) {
   write_metrics_.move_counts_to(report->write_metrics);
   for (const auto& [id, attachment] : attachments_)
     attachment->get_control().get_load_meter().move_counts_to(report->loads[id]);
-  report->slow_requests = std::exchange(slow_requests_, {}).list_requests(environment_.get_time());
+  slow_requests_.clear();
   report->manager_messages = std::move(manager_messages);
   node_->call_handler([report](SharedNode::Handler& node) { node.add_queue_report(*report); });
 }

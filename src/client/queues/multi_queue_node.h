@@ -19,7 +19,6 @@ struct QueueReport {
   IoMetrics read_metrics;
   IoMetrics write_metrics;
   std::map<AttachmentId, LoadMeter> loads;
-  std::vector<pb::SlowRequest> slow_requests;
   std::vector<pb::ControlMessage> manager_messages;
 };
 
@@ -31,6 +30,7 @@ class SharedNode {
    public:
     virtual ~Handler() = default;
     virtual void add_queue_report(QueueReport& report) = 0;
+    virtual void add_slow_request(const pb::SlowRequest& request) = 0;
     // See NodeServices::detach().
     virtual void start_detach(AttachmentId attachment_id, VolumeId volume_id, Duration timeout,
                               std::function<void(Status)> on_completion) = 0;

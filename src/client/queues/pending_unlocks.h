@@ -2,7 +2,6 @@
 
 #include <map>
 #include <mutex>
-#include <optional>
 #include <utility>
 
 #include "protocol/data_message.h"
@@ -12,7 +11,6 @@ namespace twinblock {
 struct BlockUnlock {
   BlockRange range;
   LockId lock_id{};
-  std::optional<uint64_t> first_batch_value;  // L10. Set only once the write is acknowledged.
 };
 
 // Q4: the unanswered unlocks of the queues in one group. An unlock outlives its request, so its queue may be

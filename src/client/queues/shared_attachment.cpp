@@ -49,6 +49,12 @@ void AttachmentLink::publish_fence(std::string_view reason) {
   notify_other_links();
 }
 
+void AttachmentLink::publish_detach_result(bool is_confirmed) {
+  const std::lock_guard lock(shared_->mutex_);
+  shared_->detach_result_ = is_confirmed;
+  notify_other_links();
+}
+
 WriteAccess AttachmentLink::update_access(const std::function<WriteAccess(const WriteAccess&)>& update) {
   const std::lock_guard lock(shared_->mutex_);
   const WriteAccess access = update(shared_->access_);
@@ -69,6 +75,11 @@ WriteAccess AttachmentLink::get_access() const {
 std::string AttachmentLink::get_fence_reason() const {
   const std::lock_guard lock(shared_->mutex_);
   return shared_->fence_reason_;
+}
+
+std::optional<bool> AttachmentLink::get_detach_result() const {
+  const std::lock_guard lock(shared_->mutex_);
+  return shared_->detach_result_;
 }
 
 }  // namespace twinblock

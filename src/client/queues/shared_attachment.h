@@ -47,6 +47,7 @@ class SharedAttachment {
   std::atomic<bool> is_fenced_ = false;
   std::mutex mutex_;
   std::string fence_reason_;
+  std::optional<bool> detach_result_;
   std::shared_ptr<const pb::VolumeState> volume_state_;
   WriteAccess access_;
   std::map<GroupId, SharedChannel> channels_;
@@ -71,17 +72,20 @@ class AttachmentLink {
 
   // Whether another thread has published anything since the last call. Initially true.
   bool take_change() { return has_change_ && has_change_.exchange(false); }
-  // Call after a change to a channel or the rates. The next three call it by themselves.
+  // Call after a change to a channel or the rates. The next four call it by themselves.
   void notify_other_threads();
   void publish_volume_state(const pb::VolumeState& state);
   // Only the first reason is kept.
   void publish_fence(std::string_view reason);
+  // Call after publish_fence(). `is_confirmed`: the manager has confirmed that the fence is complete.
+  void publish_detach_result(bool is_confirmed);
   // Atomically replaces the access with the result of `update`, and returns that.
   WriteAccess update_access(const std::function<WriteAccess(const WriteAccess&)>& update);
 
   std::shared_ptr<const pb::VolumeState> get_volume_state() const;
   WriteAccess get_access() const;
   std::string get_fence_reason() const;
+  std::optional<bool> get_detach_result() const;
 
  private:
   void notify_other_links();  // Precondition: shared_->mutex_ is held.

@@ -21,15 +21,19 @@ size_t get_cost_bytes(size_t size_bytes) { return get_request_price(size_bytes);
 
 }  // namespace
 
-FairQueue::Slot::Slot(FairQueue& queue, size_t size_bytes, size_t request_count)
+FairQueue::Slot::Slot(FairQueue& queue, size_t size_bytes, size_t request_count, bool is_bypassing)
     : queue_(queue),
       cost_bytes_(should_inject_fault("target_full_window") ? kMaxWindowBytes
                                                             : request_count * get_cost_bytes(size_bytes)),
-      running_bytes_(queue.running_bytes_ += cost_bytes_) {}
+      running_bytes_(queue.running_bytes_ += cost_bytes_),
+      bypassing_bytes_(is_bypassing ? cost_bytes_ : 0) {
+  queue.bypassing_bytes_ += bypassing_bytes_;
+}
 
 FairQueue::Slot::~Slot() {
   queue_.running_bytes_ -= cost_bytes_;
-  while (!queue_.entries_.empty() && queue_.running_bytes_ < queue_.window_bytes_) queue_.start_first_entry();
+  queue_.bypassing_bytes_ -= bypassing_bytes_;
+  while (!queue_.entries_.empty() && queue_.has_free_window()) queue_.start_first_entry();
 }
 
 void FairQueue::Slot::record_latency(Duration latency, Duration commit_latency) const {

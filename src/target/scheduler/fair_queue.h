@@ -17,7 +17,8 @@ class FairQueue {
   // The part of the window that a running request occupies.
   class Slot {
    public:
-    Slot(FairQueue& queue, size_t size_bytes, size_t request_count = 1);
+    // `is_bypassing`: such a request never waits, because it has a block lock or is a repair.
+    Slot(FairQueue& queue, size_t size_bytes, size_t request_count = 1, bool is_bypassing = false);
     Slot(const Slot&) = delete;
     Slot& operator=(const Slot&) = delete;
     ~Slot();
@@ -29,6 +30,7 @@ class FairQueue {
     FairQueue& queue_;
     size_t cost_bytes_;
     size_t running_bytes_;  // Of the queue, at the start of this request.
+    size_t bypassing_bytes_;
   };
 
   // A waiting request. From its grant until its destruction it holds a slot.
@@ -61,7 +63,7 @@ class FairQueue {
   explicit FairQueue(Environment& environment) : environment_(environment) {}
 
   // Whether a request may start without an entry.
-  bool has_capacity() const { return running_bytes_ < window_bytes_ && entries_.empty(); }
+  bool has_capacity() const { return has_free_window() && entries_.empty(); }
   // Grants every entry, for a drive that refuses all requests.
   void release_entries();
 
@@ -75,6 +77,10 @@ class FairQueue {
     size_t entry_count = 0;
   };
 
+  // Bypassing requests could fill any window, so the others always have the minimum one.
+  bool has_free_window() const {
+    return running_bytes_ < window_bytes_ || running_bytes_ - bypassing_bytes_ < kMinWindowBytes;
+  }
   // The virtual time that a request of a waiting attachment of the volume takes.
   uint64_t get_virtual_duration(VolumeId volume_id, size_t size_bytes) const;
   void start_first_entry();
@@ -82,6 +88,7 @@ class FairQueue {
   Environment& environment_;
   size_t window_bytes_ = kInitialWindowBytes;
   size_t running_bytes_ = 0;
+  size_t bypassing_bytes_ = 0;      // A part of running_bytes_.
   uint64_t low_latency_bytes_ = 0;  // Completed beside a backlog, since the last slow request.
   Duration base_commit_latency_{};  // The lowest since the window was last at its minimum.
   uint64_t virtual_time_ = 0;       // Rises by the bytes that a volume with a backlog is due on average.

@@ -31,6 +31,7 @@ SANITIZED_SCENARIOS = [
     "PreemptionFencesAllQueues",
     "QueueOutlivesADetachAndServesTheNextAttachment",
     "QueueRunsOnItsDescriptorAndDrainsOnClose",
+    "BlockingCallFailsInTheCallbackOfAQueue",
     "QueuesTakingTurnsMatchReference",
     "QueuesUpdateOneBlockConcurrently",
     "RefusesBlockingCallInCallback",

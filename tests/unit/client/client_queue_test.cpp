@@ -25,10 +25,11 @@ class ClientQueueTest : public ClientTest {
       if (&process != delayed_process_) process.schedule(message);
     };
   }
-  void attach_with_queues(pb::AttachmentMode mode) {
+  void attach_with_queues(pb::AttachmentMode mode, Duration io_timeout = kDefaultIoTimeout) {
     node_ = create_multi_queue_node(node_process_, node_process_.get_networks(),
                                     {kNodeName, {"manager-1:7000"}}, make_post_function(node_process_));
-    volume_ = std::move(*simulation_.run_task(node_->attach({.volume_name = "data", .mode = mode})));
+    volume_ = std::move(*simulation_.run_task(
+        node_->attach({.volume_name = "data", .mode = mode, .io_timeout = io_timeout})));
     shared_ = node_->get_shared_attachment(volume_->get_id());
     for (int index = 0; index < 2; ++index) {
       sim::Process& process = simulation_.add_process(kNodeName, Role::kClient);
@@ -216,6 +217,59 @@ TEST_F(ClientQueueTest, NodeCountsTheIoOfItsQueues) {
   simulation_.run_for(300ms);
   EXPECT_EQ(node_->get_write_metrics().latency.get_count(), 2);
   EXPECT_EQ(node_->get_write_metrics().transferred_bytes, 2 * kBlockSize);
+}
+
+TEST_F(ClientQueueTest, DetachEndsARequestBehindTheWriteOfAnIdleQueue) {
+  attach_with_queues(kExclusive, 1h);
+  const Bytes sector = make_bytes(1, kSectorSize);
+  start_io(get_view(0).write(0, sector));
+  queues_[0].process.pause();
+  const PendingStatus& write_status = start_io(volume_->write(0, sector));
+  const PendingStatus& detach_status = start_io(volume_->detach());
+  simulation_.run_for(1min);
+  ASSERT_TRUE(detach_status && write_status);
+  EXPECT_EQ(detach_status->get_code(), ErrorCode::kOk);
+  EXPECT_EQ(write_status->get_code(), ErrorCode::kFenced);
+}
+
+TEST_F(ClientQueueTest, DetachDuringAnOutageEndsTheWriteOfAQueue) {
+  attach_with_queues(kExclusive, 1h);
+  const Bytes data = make_bytes(1);
+  ASSERT_EQ(write_on_queue(0, data), ErrorCode::kOk);
+  manager_.reset();
+  for (Target& target : targets_) fabric_.block_link(target.process, queues_[0].process);
+  const PendingStatus& write_status = start_io(get_view(0).write(0, data));
+  simulation_.run_for(1s);
+  EXPECT_NE(wait_for(start_io(volume_->detach())), ErrorCode::kOk);
+  simulation_.run_for(100ms);
+  ASSERT_TRUE(write_status);
+  EXPECT_EQ(write_status->get_code(), ErrorCode::kTimeout);
+}
+
+TEST_F(ClientQueueTest, IdleQueueAppliesARaisedFenceTimeoutToAPause) {
+  attach_with_queues(kShared);
+  ASSERT_EQ(write_on_queue(0, make_bytes(1)), ErrorCode::kOk);
+  Attachment& view = get_view(0);
+  queues_[0].process.pause();
+  delayed_process_ = &queues_[0].process;
+  pb::UpdateVolume update;
+  update.set_fence_timeout_seconds(300);
+  update_volume(update);
+  node_process_.pause();
+  simulation_.run_for(10s);
+  queues_[0].process.resume();
+  EXPECT_EQ(wait_for(start_io(view.flush())), ErrorCode::kOk);
+}
+
+TEST_F(ClientQueueTest, NodeListsTheLastSlowRequestOfAnIdleQueueWithItsAge) {
+  attach_with_queues(kExclusive);
+  fabric_.options.delay = 10ms;
+  ASSERT_EQ(write_on_queue(0, make_bytes(1)), ErrorCode::kOk);
+  queues_[0].process.pause();
+  simulation_.run_for(8s);
+  const std::vector<pb::SlowRequest> requests = node_->list_slow_requests();
+  ASSERT_EQ(requests.size(), 1);
+  EXPECT_NEAR(static_cast<double>(requests.front().age_ms()), 8000, 100);
 }
 
 }  // namespace

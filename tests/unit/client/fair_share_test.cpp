@@ -41,7 +41,9 @@ class FairShareTest : public ClientTest {
     for (Target& target : targets_) target.disk->faults.bytes_per_second = kDriveBytesPerSecond;
     for (const Writer& writer : writers_) {
       for (uint64_t index = 0; index < writer.load.queue_depth; ++index)
-        tasks_.spawn(run_writes(writer, writer.offset_bytes + index * writer.load.write_size_bytes));
+        tasks_.spawn(run_writes(
+            writer,
+            writer.offset_bytes + index * std::max<size_t>(writer.load.write_size_bytes, kBlockSize)));
     }
     simulation_.run_for(5s);
     shared_.completed_bytes = exclusive_.completed_bytes = 0;
@@ -103,6 +105,14 @@ TEST_P(SharedVolumeCountTest, SharedWritersDoNotDisplaceAnExclusiveVolume) {
 }
 
 INSTANTIATE_TEST_SUITE_P(FairShare, SharedVolumeCountTest, testing::Values(1, 4, kSharedWriterCount));
+
+TEST_F(FairShareTest, SectorWritesOfASharedVolumeDoNotStarveAnother) {
+  shared_ = {.write_size_bytes = kSectorSize, .queue_depth = 16};
+  add_volumes(shared_, pb::ATTACHMENT_MODE_SHARED, 1, kSharedWriterCount);
+  add_volumes(exclusive_, pb::ATTACHMENT_MODE_EXCLUSIVE, 1, 1);
+  run_loads();
+  EXPECT_LT(exclusive_.max_latency, 2 * shared_.max_latency);
+}
 
 }  // namespace
 }  // namespace twinblock

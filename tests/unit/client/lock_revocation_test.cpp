@@ -62,6 +62,23 @@ TEST_F(LockRevocationTest, PausedHolderLosesItsLockAndCompletesItsUpdateOnce) {
   }
 }
 
+TEST_F(LockRevocationTest, SupersededWriteOfARevokedHolderSucceeds) {
+  const PendingStatus& status = pause_holder_after(Opcode::kLock);
+  simulation_.run_for(5ms);
+  ASSERT_EQ(write_bytes(*waiter_, 0, make_bytes(3)), ErrorCode::kOk);
+  holder_->process.resume();
+  ASSERT_TRUE(simulation_.run_until([&] { return count_requests(Opcode::kLockedWrite) == 2; }, 1s));
+  for (const Target& target : targets_) fabric_.block_link(target.process, holder_->process);
+  holder_->process.pause();
+  measure_waiter_stall();
+  for (const Target& target : targets_) fabric_.reset_connections(holder_->process, target.process);
+  fabric_.heal();
+  holder_->process.resume();
+  EXPECT_EQ(wait_for(status), ErrorCode::kOk);
+  EXPECT_EQ(read_bytes(*holder_, 0, kSectorSize), make_bytes(3, kSectorSize));
+  EXPECT_EQ(read_bytes(*holder_, kSectorSize, kSectorSize), waiter_sector_);
+}
+
 TEST_F(LockRevocationTest, ExitedHolderLosesItsLockAtOnce) {
   pause_holder_after(Opcode::kLock);
   simulation_.run_for(5ms);

@@ -79,6 +79,12 @@ TEST_F(LockTest, GrantsAnIdBelowAReleasedOne) {
   EXPECT_EQ(get_code(0, make_lock_request(Opcode::kLock, kWriter, 8)), ErrorCode::kOk);
 }
 
+TEST_F(LockTest, GrantsTheOldestOfThousandsOfOutstandingIds) {
+  for (uint64_t lock_id = 2; lock_id <= 2 * LockTable::kMaxLockCount; lock_id += 2)
+    ASSERT_EQ(get_code(0, make_lock_request(Opcode::kUnlock, kWriter, lock_id, 1)), ErrorCode::kOk);
+  EXPECT_EQ(get_code(0, make_lock_request(Opcode::kLock, kWriter, 1)), ErrorCode::kOk);
+}
+
 TEST_F(LockTest, FencePassesLockOn) {
   const uint32_t request_id = queue_second_writer();
   fence_writer();
