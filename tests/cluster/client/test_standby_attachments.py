@@ -1,0 +1,58 @@
+"""Shared attachments that stay idle through an outage."""
+
+import struct
+import time
+
+from harness.known_issue import expect_defect, known_issue
+from library_support import ACQUIRE, PREEMPT, REGISTER
+from maintenance_support import start_with_one_group
+from metadata_support import kill_simultaneously
+
+BLOCK = b"x" * 4096
+EXCLUSIVE_ACCESS = 2
+# A group record lists the sources of its last 16 merges.
+RESTART_COUNT = 20
+NODE_HOSTS = ["127.5.0.1", "127.5.0.2"]
+FENCE_TIMEOUT_SECONDS, CUT_SECONDS = 20, 18.4
+
+
+def reserve_exclusive_access(volume, action, current_key, other_key=0):
+    change = struct.pack("iiQQ8x", action, EXCLUSIVE_ACCESS, current_key, other_key)
+    assert volume.call_function("change_reservation", change) == "OK"
+
+
+@known_issue("the reservation refuses the reads of the rollback check, so the attachment accepts no epoch")
+def test_excluded_standby_reads_after_many_restarts_of_both_mirrors(start_cluster, open_node):
+    cluster, target_ids = start_with_one_group(start_cluster, targets=2)
+    active, standby = (open_node(name).attach_volume("data") for name in ("active", "standby"))
+    assert standby.write_data(BLOCK) == "OK"
+    active.change_reservation(REGISTER, other_key=1)
+    standby.change_reservation(REGISTER, other_key=2)
+    reserve_exclusive_access(active, ACQUIRE, current_key=1)
+    for _ in range(RESTART_COUNT):
+        kill_simultaneously(cluster, *target_ids)
+        cluster.start()
+        cluster.wait_until_healthy()
+        assert active.read_block() == BLOCK
+    reserve_exclusive_access(standby, PREEMPT, current_key=2, other_key=1)
+    with expect_defect():
+        assert standby.read_block() == BLOCK
+
+
+@known_issue("an idle node reconnects up to 4 s after a cut, because its connect attempt backs off")
+def test_idle_attachment_outlasts_a_cut_below_its_fence_timeout(start_cluster, open_node):
+    cluster, _ = start_with_one_group(start_cluster, targets=2)
+    cluster.run("volume", "update", "data", fence_timeout=f"{FENCE_TIMEOUT_SECONDS}s")
+    volumes = []
+    for index, host in enumerate(NODE_HOSTS):
+        volumes.append(open_node(f"node-{index}", host).attach_volume("data"))
+        time.sleep(0.5)  # The pings of the two nodes have opposite phases.
+    assert [volume.call_function("flush") for volume in volumes] == ["OK", "OK"]
+    start_time = time.monotonic()
+    cluster.network.cut(NODE_HOSTS)
+    time.sleep(start_time + CUT_SECONDS - time.monotonic())
+    cluster.network.heal()
+    assert len(cluster.show_volume("data")["attachments"]) == 2
+    time.sleep(5)
+    with expect_defect():
+        assert [volume.write_data(BLOCK) for volume in volumes] == ["OK", "OK"]

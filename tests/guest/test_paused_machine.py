@@ -1,0 +1,53 @@
+"""A pause of the daemon's virtual machine, which also stops its monotonic clock."""
+
+import time
+
+from harness.known_issue import expect_defect, known_issue
+from nvme_queue_support import HOST_NQN, NvmeQueue, connect_queues, serve_nvme
+
+OLD_BLOCK, NEW_BLOCK = b"o" * 4096, b"n" * 4096
+PORT = 4420
+WRITE, SET_FEATURES, KEEP_ALIVE_FEATURE = 1, 9, 0x0F
+KEEP_ALIVE_TIMEOUT_MS = 5000
+# The controller expires 4 s after its keep-alive timeout.
+PAUSE_SECONDS = 14
+
+
+def run_monitor_command(node, command):
+    node._process.stdin.write(f"{command}\n".encode())
+    node._process.stdin.flush()
+    time.sleep(1)
+
+
+@known_issue("the expiry of an NVMe controller depends on the daemon's own clock")
+def test_expired_controller_starts_no_write_after_a_pause_of_the_machine(cluster, node):
+    cluster.create_volume("volume", "16M", fence_timeout="5m")
+    _other_admin_queue, other_queue = connect_queues(serve_nvme(cluster, node="other", mode="shared"))
+    run_monitor_command(node, f"hostfwd_add tcp:127.0.0.1:{PORT}-10.0.2.15:{PORT}")
+    node.run_script(
+        f"""
+        kill $(cat daemon.pid)
+        while kill -0 $(cat daemon.pid); do sleep 0.1; done
+        twinblock serve --cluster /mnt --nvme-tcp 10.0.2.15:{PORT} --nvme-host-nqn {HOST_NQN} \
+            &>/mnt/daemon.log &
+        until twinblock daemon status; do kill -0 $!; sleep 0.1; done
+        """
+    )
+    export = node.attach_export("volume", "nvme-tcp", "shared")
+    admin_queue = NvmeQueue(PORT, export["subsystem_nqn"], 0, 0xFFFF)
+    queue = admin_queue.connect_io_queue()
+    assert queue.write(0, bytes(4096))[0] == "ok"
+    status, _ = admin_queue.execute_command(SET_FEATURES, (KEEP_ALIVE_FEATURE, KEEP_ALIVE_TIMEOUT_MS, 0))
+    assert status == "ok"
+
+    run_monitor_command(node, "stop")
+    with queue.open_request() as command_id:
+        queue.send_bytes(queue.encode_command(command_id, WRITE, queue.encode_range(0, 4096), OLD_BLOCK))
+        time.sleep(PAUSE_SECONDS)
+        assert other_queue.read(0, 4096) == ("ok", bytes(4096))
+        assert other_queue.write(0, NEW_BLOCK)[0] == "ok"
+        run_monitor_command(node, "cont")
+        time.sleep(8)
+    result = other_queue.read(0, 4096)
+    with expect_defect():
+        assert result == ("ok", NEW_BLOCK)
