@@ -30,5 +30,5 @@ target ignores, as one of 1.1.0 does.
 
 ## Cost
 
-Different nodes, and different queues of one node, no longer share a write. With one request each they are as fast as exact additions. COST_FIGURES
+Different nodes, and different queues of one node, no longer share a write. With one request each they are as fast as exact additions.
 Targets of 1.2.0 keep the defect for nodes of 1.2.0 until they are upgraded.

@@ -7,7 +7,6 @@ import time
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
 
-from harness.known_issue import expect_defect, known_issue
 from harness.machine import wait_until
 from library_support import ACQUIRE, PREEMPT_AND_ABORT, REGISTER
 from operations_support import scrape_metrics
@@ -37,7 +36,6 @@ def count_block_locks(cluster):
     return sum(sample.value for samples in metrics for sample in samples["twinblock_target_block_locks"])
 
 
-@known_issue("a preemption ignores the addends that another node's lock has already taken")
 def test_addition_of_a_preempted_node_takes_no_effect_after_the_preemption(start_cluster, open_node):
     cluster = start_cluster(targets=2)
     cluster.create_volume("data", "16M")
@@ -68,11 +66,9 @@ def test_addition_of_a_preempted_node_takes_no_effect_after_the_preemption(start
         cluster.network.heal()
         assert holder_addition.result() == "OK"
     counter = read_counter(successor)
-    with expect_defect():
-        assert counter >> 32 == victim_sum
+    assert counter >> 32 == victim_sum
 
 
-@known_issue("an epoch change rejects the members of a batch, whose addends the holder still writes")
 def test_planned_layout_change_repeats_no_addition(start_cluster, open_node):
     cluster = start_cluster(targets=3)
     cluster.create_volume("data", "16M", stripe_width=1)
@@ -95,5 +91,4 @@ def test_planned_layout_change_repeats_no_addition(start_cluster, open_node):
         finally:
             stop_event.set()
     expected_counter, counter = sum(addition_counts), read_counter(volumes[0])
-    with expect_defect():
-        assert counter == expected_counter
+    assert counter == expected_counter
