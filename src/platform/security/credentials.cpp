@@ -32,19 +32,6 @@ std::string get_subject_field(const X509* certificate, int field_id) {
   return {text.data(), static_cast<size_t>(std::max(length, 0))};
 }
 
-Result<PeerIdentity> read_identity(const X509* certificate) {
-  const auto* const role =
-      std::ranges::find(kCertificateRoles, get_subject_field(certificate, NID_organizationalUnitName));
-  PeerIdentity identity{.role = static_cast<Role>(role - kCertificateRoles.begin()),
-                        .name = get_subject_field(certificate, NID_commonName)};
-  if (role == kCertificateRoles.end() || !validate_name("certificate", identity.name).is_ok() ||
-      ASN1_INTEGER_get_uint64(&identity.certificate_serial, X509_get0_serialNumber(certificate)) != 1) {
-    return make_error(ErrorCode::kPermissionDenied,
-                      "the certificate has no valid role, name and serial number");
-  }
-  return identity;
-}
-
 // Signs with `issuer`, or with the new key if it is null.
 Result<Credential> create_credential(const KeyMaterial* issuer, Role role, const std::string& name,
                                      std::chrono::seconds lifetime = kDefaultLifetime) {
@@ -126,7 +113,7 @@ Result<Credential> issue_credential(const Credential& authority, Role role, cons
 Result<Credential> parse_credential(std::string pem) {
   const auto material = decode_key_material(pem);
   if (!material.is_ok()) return material.get_status();
-  auto identity = read_identity(material->certificate.get());
+  auto identity = read_certificate_identity(material->certificate.get());
   if (!identity.is_ok()) return identity.get_status();
   std::array<unsigned char, EVP_MAX_MD_SIZE> digest{};
   std::tm expiry{};
@@ -140,9 +127,22 @@ Result<Credential> parse_credential(std::string pem) {
                     .expiry_time = std::chrono::sys_seconds(std::chrono::seconds(timegm(&expiry)))};
 }
 
+Result<PeerIdentity> read_certificate_identity(const X509* certificate) {
+  const auto* const role =
+      std::ranges::find(kCertificateRoles, get_subject_field(certificate, NID_organizationalUnitName));
+  PeerIdentity identity{.role = static_cast<Role>(role - kCertificateRoles.begin()),
+                        .name = get_subject_field(certificate, NID_commonName)};
+  if (role == kCertificateRoles.end() || !validate_name("certificate", identity.name).is_ok() ||
+      ASN1_INTEGER_get_uint64(&identity.certificate_serial, X509_get0_serialNumber(certificate)) != 1) {
+    return make_error(ErrorCode::kPermissionDenied,
+                      "the certificate has no valid role, name and serial number");
+  }
+  return identity;
+}
+
 Result<PeerIdentity> get_certificate_identity(const X509* certificate) {
   if (certificate == nullptr) return make_error(ErrorCode::kPermissionDenied, "the peer has no certificate");
-  auto identity = read_identity(certificate);
+  auto identity = read_certificate_identity(certificate);
   if (identity.is_ok() && identity->role == Role::kAnonymous) {
     return make_error(ErrorCode::kPermissionDenied,
                       "the authority's credential only issues other credentials");

@@ -27,7 +27,8 @@ Result<Credential> issue_credential(const Credential& authority, Role role, cons
 
 Result<Credential> parse_credential(std::string pem);
 // Reads the role, name and serial number. The caller has verified `certificate` against the authority.
-// Refuses the authority's own certificate, and an operator's that has expired. No other role depends on
+Result<PeerIdentity> read_certificate_identity(const X509* certificate);
+// Also refuses the authority's own certificate, and an operator's that has expired. No other role depends on
 // the clock, so that a wrong one cannot stop IO.
 Result<PeerIdentity> get_certificate_identity(const X509* certificate);
 

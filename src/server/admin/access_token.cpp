@@ -9,6 +9,7 @@
 #include "base/base64.h"
 #include "config/credential_files.h"
 #include "platform/security/openssl_support.h"
+#include "protocol/control_channel.h"
 
 namespace twinblock {
 namespace {
@@ -29,6 +30,7 @@ bool is_issued_by(X509* certificate, X509* authority) {
   const std::unique_ptr<X509_STORE, decltype(&X509_STORE_free)> store(X509_STORE_new(), X509_STORE_free);
   const std::unique_ptr<X509_STORE_CTX, decltype(&X509_STORE_CTX_free)> context(X509_STORE_CTX_new(),
                                                                                 X509_STORE_CTX_free);
+  X509_STORE_set_verify_cb(store.get(), defer_expiry_check);
   return X509_STORE_add_cert(store.get(), authority) == 1 &&
          X509_STORE_CTX_init(context.get(), store.get(), certificate, nullptr) == 1 &&
          X509_verify_cert(context.get()) == 1;
@@ -40,6 +42,17 @@ bool is_signed_by(X509* certificate, std::string text, std::string signature) {
              1 &&
          EVP_DigestVerify(context.get(), get_raw_bytes(signature), signature.size(), get_raw_bytes(text),
                           text.size()) == 1;
+}
+
+// Precondition: the certificate has been verified with defer_expiry_check().
+Result<PeerIdentity> get_unexpired_identity(const X509* certificate,
+                                            std::optional<PeerIdentity>* proven_peer) {
+  const Result<PeerIdentity> identity = read_certificate_identity(certificate);
+  if (!identity.is_ok()) return identity.get_status();
+  if (proven_peer != nullptr) *proven_peer = *identity;
+  if (X509_cmp_current_time(X509_get0_notAfter(certificate)) <= 0)
+    return make_error(ErrorCode::kPermissionDenied, "credential {} has expired", format_principal(*identity));
+  return get_certificate_identity(certificate);
 }
 
 }  // namespace
@@ -62,7 +75,8 @@ Result<std::string> create_access_token(const Credential& signer, std::chrono::s
 }
 
 Result<PeerIdentity> verify_access_token(const Credential& verifier, const std::string& token,
-                                         std::chrono::sys_seconds now) {
+                                         std::chrono::sys_seconds now,
+                                         std::optional<PeerIdentity>* proven_signer) {
   const Result<KeyMaterial> material = decode_key_material(verifier.pem);
   if (!material.is_ok()) return material.get_status();
   std::vector<std::string> fields;
@@ -75,16 +89,18 @@ Result<PeerIdentity> verify_access_token(const Credential& verifier, const std::
     ERR_clear_error();
     return Status(ErrorCode::kPermissionDenied, "the token is not signed by a credential of this cluster");
   }
-  if (std::strtoll(fields[1].c_str(), nullptr, 10) <= now.time_since_epoch().count())
+  Result<PeerIdentity> signer = get_unexpired_identity(certificate.get(), proven_signer);
+  if (signer.is_ok() && std::strtoll(fields[1].c_str(), nullptr, 10) <= now.time_since_epoch().count())
     return Status(ErrorCode::kPermissionDenied, "the token has expired");
-  return get_certificate_identity(certificate.get());
+  return signer;
 }
 
-Result<PeerIdentity> decode_certificate_identity(const std::string& certificate) {
+Result<PeerIdentity> decode_certificate_identity(const std::string& certificate,
+                                                 std::optional<PeerIdentity>& proven_peer) {
   const OpensslPointer<X509> decoded = decode_certificate(certificate);
   if (!decoded)
     return take_openssl_error(ErrorCode::kPermissionDenied, "cannot decode the client certificate");
-  return get_certificate_identity(decoded.get());
+  return get_unexpired_identity(decoded.get(), &proven_peer);
 }
 
 }  // namespace twinblock

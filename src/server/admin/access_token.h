@@ -4,6 +4,7 @@
 #pragma once
 
 #include <chrono>
+#include <optional>
 #include <string>
 
 #include "platform/security/credentials.h"
@@ -11,11 +12,15 @@
 namespace twinblock {
 
 Result<std::string> create_access_token(const Credential& signer, std::chrono::sys_seconds expiry_time);
-// Returns the signer. `verifier` is any credential of the cluster.
+// Returns the signer. `verifier` is any credential of the cluster. `proven_signer` gets the signer if the
+// signatures are valid, even if the credential or the token has expired.
 Result<PeerIdentity> verify_access_token(const Credential& verifier, const std::string& token,
-                                         std::chrono::sys_seconds now);
+                                         std::chrono::sys_seconds now,
+                                         std::optional<PeerIdentity>* proven_signer = nullptr);
 
-// Precondition: the DER certificate has been verified against the authority.
-Result<PeerIdentity> decode_certificate_identity(const std::string& certificate);
+// Precondition: the DER certificate has been verified against the authority, except for its expiry.
+// `proven_peer` gets the identity even if the certificate has expired.
+Result<PeerIdentity> decode_certificate_identity(const std::string& certificate,
+                                                 std::optional<PeerIdentity>& proven_peer);
 
 }  // namespace twinblock

@@ -62,6 +62,10 @@ int get_http_status(ErrorCode code) {
     case ErrorCode::kAlreadyExists:
     case ErrorCode::kBusy:
     case ErrorCode::kMiscompare:
+    case ErrorCode::kUnsupportedVersion:
+    case ErrorCode::kFenced:
+    case ErrorCode::kReadOnly:
+    case ErrorCode::kReservationConflict:
       return 409;
     case ErrorCode::kNotLeader:
     case ErrorCode::kUnavailable:
@@ -70,9 +74,17 @@ int get_http_status(ErrorCode code) {
       return 504;
     case ErrorCode::kNoSpace:
       return 507;
-    default:
-      return 500;
+    case ErrorCode::kOk:
+    case ErrorCode::kIoError:
+    case ErrorCode::kDataLoss:
+    case ErrorCode::kStaleEpoch:
+    case ErrorCode::kNotReady:
+    case ErrorCode::kRetry:
+    case ErrorCode::kLockBusy:
+    case ErrorCode::kLockNotHeld:
+      break;
   }
+  return 500;
 }
 
 // 0 for a request without the header. Each credential name has its own keys.
@@ -109,12 +121,15 @@ Status ApiServer::listen() {
   return server.get_status();
 }
 
-Result<PeerIdentity> ApiServer::authenticate_peer(const HttpRequest& request) const {
-  if (!request.client_certificate.empty()) return decode_certificate_identity(request.client_certificate);
+Result<PeerIdentity> ApiServer::authenticate_peer(const HttpRequest& request,
+                                                  std::optional<PeerIdentity>& proven_peer) const {
+  if (!request.client_certificate.empty())
+    return decode_certificate_identity(request.client_certificate, proven_peer);
   if (!request.authorization.starts_with(kBearerPrefix))
     return Status(ErrorCode::kPermissionDenied, "a client certificate or a bearer token is required");
   return verify_access_token(config_.credential, request.authorization.substr(kBearerPrefix.size()),
-                             std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now()));
+                             std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now()),
+                             &proven_peer);
 }
 
 void ApiServer::handle_request(const HttpRequest& request, HttpResponder respond) {
@@ -129,8 +144,16 @@ void ApiServer::handle_request(const HttpRequest& request, HttpResponder respond
       });
     }
   }
-  const Result<PeerIdentity> peer = authenticate_peer(request);
-  if (!peer.is_ok()) return respond(make_error_response(peer.get_status(), 401));
+  std::optional<PeerIdentity> proven_peer;
+  const Result<PeerIdentity> peer = authenticate_peer(request, proven_peer);
+  if (!peer.is_ok()) {
+    // An entry without a command is rate limited: an open dashboard polls with its expired token forever.
+    if (proven_peer)
+      environment_.post([this, refused_peer = *proven_peer, status = peer.get_status()] {
+        audit_log_.append_entry(refused_peer, {}, status);
+      });
+    return respond(make_error_response(peer.get_status(), 401));
+  }
   // The body is parsed only after the manager has authorized the operation.
   HttpRequest head = request;
   head.body.clear();

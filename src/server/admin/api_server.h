@@ -24,7 +24,9 @@ class ApiServer {
  private:
   // These two run on the thread of the HTTP server.
   void handle_request(const HttpRequest& request, HttpResponder respond);
-  Result<PeerIdentity> authenticate_peer(const HttpRequest& request) const;
+  // Sets `proven_peer` if the signatures are valid, even if the credential or the token has expired.
+  Result<PeerIdentity> authenticate_peer(const HttpRequest& request,
+                                         std::optional<PeerIdentity>& proven_peer) const;
   Status authorize_request(const PeerIdentity& peer, const pb::AdminRequest& request,
                            const HttpRequest& http_request);
   // `request` lacks the arguments in the body of `http_request`.

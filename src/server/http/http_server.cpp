@@ -14,6 +14,7 @@
 #include "base/address.h"
 #include "base/time.h"
 #include "config/credential_files.h"
+#include "platform/security/openssl_support.h"
 
 namespace twinblock {
 namespace {
@@ -82,7 +83,7 @@ class AsioHttpServer final : public HttpServer {
     tls_->use_certificate_chain(asio::buffer(options.server_pem));
     tls_->use_private_key(asio::buffer(options.server_pem), asio::ssl::context::pem);
     tls_->add_certificate_authority(asio::buffer(options.authority_pem));
-    tls_->set_verify_mode(asio::ssl::verify_peer);
+    SSL_CTX_set_verify(tls_->native_handle(), SSL_VERIFY_PEER, defer_expiry_check);
     SSL_CTX_set_num_tickets(tls_->native_handle(), 0);
   }
   void listen(const HostAndPort& address) {

@@ -18,8 +18,9 @@ struct HttpRequest {
   std::string idempotency_key;
   std::string target_set_id;
   std::string body;
-  std::string client_certificate;  // DER. Empty unless the client proved a certificate of the authority.
-  std::string query{};             // Without the "?", and not decoded.
+  // DER. Empty unless the client proved a certificate of the authority. The handler must check its expiry.
+  std::string client_certificate;
+  std::string query{};  // Without the "?", and not decoded.
 };
 
 struct HttpResponse {
