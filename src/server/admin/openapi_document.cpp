@@ -9,7 +9,8 @@ using google::protobuf::Descriptor;
 using google::protobuf::FieldDescriptor;
 
 constexpr const char* kDescription =
-    "Authenticate with an administrator's client certificate, or for GET requests with a bearer token from "
+    "Authenticate with the client certificate of a role that allows the operation, or for GET requests with "
+    "a bearer token from "
     "`twinblock credential token`. A standby manager answers 503; GET /leader answers 200 on the leader "
     "only.";
 
@@ -19,18 +20,22 @@ Json make_reference(std::string_view name) {
 
 Json make_content(const Json& schema) { return {{"application/json", {{"schema", schema}}}}; }
 
+// The parser of requests knows only the names in the .proto files, while replies shorten some.
+enum class Direction : uint8_t { kRequest, kReply };
+
 class SchemaBuilder {
  public:
-  Json describe_message(const Descriptor& message) {
+  Json describe_message(const Descriptor& message, Direction direction) {
     Json properties = Json::object();
     for (const FieldDescriptor* field : list_public_fields(message))
-      properties[get_json_name(*field)] = describe_field(*field);
+      properties[direction == Direction::kReply ? get_json_name(*field) : field->name()] =
+          describe_field(*field, direction);
     return make_object(properties);
   }
 
   // Mirrors convert_reply_to_json().
   Json take_schemas() {
-    const Json reply = describe_message(*pb::AdminReply::descriptor())["properties"];
+    const Json reply = describe_message(*pb::AdminReply::descriptor(), Direction::kReply)["properties"];
     Json volume = schemas_["VolumeRecord"]["properties"];
     for (const char* key : {"reservation", "attachments"})
       volume[key] = schemas_["VolumeState"]["properties"][key];
@@ -46,7 +51,6 @@ class SchemaBuilder {
     schemas_["SlowRequests"] = make_object({{"slow_requests", reply["slow_requests"]}});
     schemas_["Message"] = make_object({{"message", reply["message"]}});
     schemas_["Error"] = make_object({{"error", reply["message"]}, {"message", reply["message"]}});
-    schemas_.erase("VolumeRecord");
     schemas_.erase("VolumeState");
     return std::move(schemas_);
   }
@@ -56,12 +60,12 @@ class SchemaBuilder {
     return {{"type", "object"}, {"additionalProperties", false}, {"properties", properties}};
   }
 
-  Json describe_field(const FieldDescriptor& field) {
-    const Json element = describe_element(field);
+  Json describe_field(const FieldDescriptor& field, Direction direction) {
+    const Json element = describe_element(field, direction);
     return field.is_repeated() ? Json{{"type", "array"}, {"items", element}} : element;
   }
 
-  Json describe_element(const FieldDescriptor& field) {
+  Json describe_element(const FieldDescriptor& field, Direction direction) {
     switch (field.cpp_type()) {
       case FieldDescriptor::CPPTYPE_BOOL:
         return {{"type", "boolean"}};
@@ -72,14 +76,21 @@ class SchemaBuilder {
         return {{"type", "string"}};
       case FieldDescriptor::CPPTYPE_ENUM: {
         Json values = Json::array();
-        for (int index = 0; index < field.enum_type()->value_count(); ++index)
-          values.push_back(format_enumerator(*field.enum_type()->value(index)));
+        for (int index = 0; index < field.enum_type()->value_count(); ++index) {
+          const auto& value = *field.enum_type()->value(index);
+          values.push_back(direction == Direction::kReply ? format_enumerator(value) : value.name());
+        }
         return {{"type", "string"}, {"enum", values}};
       }
       case FieldDescriptor::CPPTYPE_MESSAGE: {
-        Json schema = describe_message(*field.message_type());
-        schemas_[field.message_type()->name()] = std::move(schema);
-        return make_reference(field.message_type()->name());
+        const Descriptor& type = *field.message_type();
+        Json schema = describe_message(type, direction);
+        std::string name = type.name();
+        if (direction == Direction::kRequest &&
+            schema != SchemaBuilder().describe_message(type, Direction::kReply))
+          name += "Input";
+        schemas_[name] = std::move(schema);
+        return make_reference(name);
       }
       default:
         return {{"type", "integer"}, {"format", "int64"}};
@@ -99,7 +110,7 @@ Json describe_operation(const ApiRoute& route, SchemaBuilder& schemas) {
   if (route.method == "GET") operation["security"].push_back({{"token", Json::array()}});
 
   Json body = schemas.describe_message(
-      *pb::AdminRequest::descriptor()->FindFieldByName(route.command)->message_type());
+      *pb::AdminRequest::descriptor()->FindFieldByName(route.command)->message_type(), Direction::kRequest);
   if (route.name_field != nullptr) {
     operation["parameters"].push_back(
         {{"name", "name"}, {"in", "path"}, {"required", true}, {"schema", {{"type", "string"}}}});
