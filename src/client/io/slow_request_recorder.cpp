@@ -6,7 +6,8 @@ namespace {
 pb::SlowRequest describe_request(const CompletedRequest& request) {
   const ReplicaWait wait = request.longest_wait.value_or(ReplicaWait());
   pb::SlowRequest description;
-  description.set_volume(request.volume_name);
+  description.set_volume(request.volume.name());
+  description.set_volume_id(request.volume.volume_id());
   description.set_operation(request.is_write ? "write" : "read");
   description.set_offset_bytes(request.offset_bytes);
   description.set_size_bytes(request.size_bytes);

@@ -11,7 +11,7 @@
 namespace twinblock {
 
 struct CompletedRequest {
-  const std::string& volume_name;
+  const pb::VolumeRecord& volume;
   bool is_write = false;
   uint64_t offset_bytes = 0;
   uint64_t size_bytes = 0;

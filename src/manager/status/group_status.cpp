@@ -8,6 +8,7 @@
 #include "manager/groups/replica_trust.h"
 #include "manager/groups/unreadable_blocks.h"
 #include "manager/health/group_waits.h"
+#include "manager/metadata/revision_quorum.h"
 
 namespace twinblock::manager {
 namespace {
@@ -44,6 +45,12 @@ constexpr Degradation kDegradations[] = {
     {pb::PROBLEM_CAUSE_REBUILDING, pb::REBUILD_STATE_RUNNING, "lack an in_sync copy and are being rebuilt",
      "wait with `twinblock cluster wait`, and stop no other target"},
 };
+
+// Replaces the entry of its cause while no epoch can change, because another target does not help then.
+constexpr Degradation kDegradationWithoutMajority = {
+    pb::PROBLEM_CAUSE_REBUILD_WITHOUT_TARGET, pb::REBUILD_STATE_BLOCKED,
+    "lack a copy, and their rebuild is blocked until a majority of the targets is available",
+    "follow the action of the problem no_quorum"};
 
 // One problem for the groups with torn blocks (R7), and one for the others (R8).
 void add_unreadable_blocks(const ClusterState& state, bool are_torn, ProblemList& problems) {
@@ -84,7 +91,7 @@ void add_unreadable_blocks(const ClusterState& state, bool are_torn, ProblemList
 
 // Precondition: the group is available.
 pb::ProblemCause classify_group(const ClusterState& state, const RebuildProgress& progress,
-                                const Group& group) {
+                                const Group& group, bool has_majority) {
   TWINBLOCK_CHECK(group.health != Health::kUnavailable);
   const bool is_stalled = progress.is_stalled() && has_permitted_copy(group);
   if (group.health == Health::kOk)
@@ -96,7 +103,8 @@ pb::ProblemCause classify_group(const ClusterState& state, const RebuildProgress
   const int missing_count = std::max(group.get_copy_count() - group.count_running_copies(), 1);
   if (count_deferred_copies(group) >= missing_count && !has_permitted_copy(group))
     return pb::PROBLEM_CAUSE_REBUILD_DEFERRED;
-  if (is_under_replicated) return pb::PROBLEM_CAUSE_REBUILD_WITHOUT_TARGET;
+  const bool awaits_majority = !has_majority && !has_permitted_copy(group);
+  if (is_under_replicated || awaits_majority) return pb::PROBLEM_CAUSE_REBUILD_WITHOUT_TARGET;
   if (is_rebuild_blocked(group)) return pb::PROBLEM_CAUSE_REBUILD_WITHOUT_SPACE;
   if (state.is_suspicious() && !has_permitted_copy(group)) return pb::PROBLEM_CAUSE_MANAGER_ISOLATED;
   return is_stalled ? pb::PROBLEM_CAUSE_REBUILD_STALLED : pb::PROBLEM_CAUSE_REBUILDING;
@@ -126,13 +134,14 @@ void add_groups(const ClusterState& state, const RebuildProgress& progress, pb::
                 ProblemList& problems) {
   std::map<pb::WaitCause, GroupList, std::greater<>> waiting_groups;
   std::map<pb::ProblemCause, GroupList> available_groups;
+  const bool has_majority = !find_quorum_problem(state);
   for (const GroupId id : state.incomplete_groups) {
     const Group& group = state.groups.at(id);
     if (group.health == Health::kUnavailable) {
       waiting_groups[get_wait_cause(group)].push_back(&group);
       status.set_unavailable_group_count(status.unavailable_group_count() + 1);
     } else {
-      available_groups[classify_group(state, progress, group)].push_back(&group);
+      available_groups[classify_group(state, progress, group, has_majority)].push_back(&group);
       if (group.health != Health::kOk) status.set_degraded_group_count(status.degraded_group_count() + 1);
     }
   }
@@ -142,7 +151,9 @@ void add_groups(const ClusterState& state, const RebuildProgress& progress, pb::
   pb::RebuildStatus& rebuild = *status.mutable_rebuild() = progress.get_status();
   if (rebuild.group_count() > 0 || status.pending_move_count() > 0)
     rebuild.set_state(pb::REBUILD_STATE_RUNNING);
-  for (const Degradation& degradation : kDegradations) {
+  for (Degradation degradation : kDegradations) {
+    if (!has_majority && degradation.cause == kDegradationWithoutMajority.cause)
+      degradation = kDegradationWithoutMajority;
     const GroupList& groups = available_groups[degradation.cause];
     if (groups.empty()) continue;
     const std::string description = fmt::format("{} groups {}", groups.size(), degradation.description);

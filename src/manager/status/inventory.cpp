@@ -39,16 +39,22 @@ bool contains_text(const std::string& text, const std::string& pattern) {
   return decode_to_upper_case(text).find(decode_to_upper_case(pattern)) != std::wstring::npos;
 }
 
+// Includes an outdated replica that its group has not replaced yet, as the problems of the target do.
 bool has_replica_on(const Volume& volume, const std::string& target_name) {
+  const auto is_on_target = [&](const ReplicaAssignment& assignment) {
+    return assignment.drive->target->get_name() == target_name;
+  };
   return std::ranges::any_of(volume.groups, [&](const Group* group) {
-    return std::ranges::count(group->get_active().replicas(), target_name, &pb::Replica::target_name) > 0;
+    return std::ranges::count(group->get_active().replicas(), target_name, &pb::Replica::target_name) > 0 ||
+           std::ranges::any_of(group->assignments, is_on_target);
   });
 }
 
 bool matches_query(const Volume& volume, const pb::VolumeQuery& query) {
   const auto& labels = volume.get_record().labels();
   const auto matches_search = [&](const std::string& text) { return contains_text(text, query.search()); };
-  return volume.is_retained() == query.deleted() &&
+  return (volume.is_retained() || !query.deleted()) &&
+         (query.volume_id() == 0 || volume.get_id() == VolumeId{query.volume_id()}) &&
          (matches_search(volume.get_name()) || std::ranges::any_of(labels, matches_search)) &&
          (query.node().empty() || std::ranges::count(volume.get_state().attachments(), query.node(),
                                                      &pb::AttachmentRecord::node_name) > 0) &&
@@ -93,10 +99,8 @@ pb::VolumeSummary Inventory::summarize_volume(const Volume& volume) const {
   const pb::VolumeRecord& record = volume.get_record();
   pb::VolumeSummary summary;
   summary.set_name(record.name());
-  if (volume.is_retained()) {
-    summary.set_name(get_name_before_deletion(record.name()));
+  if (volume.is_retained())
     summary.set_remaining_retention_seconds(volume.get_remaining_retention(state_.get_time()) / 1s);
-  }
   summary.set_volume_id(record.volume_id());
   summary.set_size_bytes(record.size_bytes());
   summary.set_copy_count(record.copy_count());
@@ -104,7 +108,7 @@ pb::VolumeSummary Inventory::summarize_volume(const Volume& volume) const {
   Health health = Health::kOk;
   for (const Group* group : volume.groups) health = std::max(health, group->health);
   summary.set_health(get_health_name(health));
-  summary.set_used_bytes(loads_.get_used_bytes(volume));
+  if (const auto used_bytes = loads_.get_used_bytes(volume)) summary.set_used_bytes(*used_bytes);
   *summary.mutable_labels() = record.labels();
   summary.set_is_protected(record.is_protected());
   NameSet node_names;
@@ -122,6 +126,8 @@ pb::AdminReply Inventory::list_volumes(const pb::VolumeQuery& query,
   for (const Volume* volume : candidates) {
     if (!matches_query(*volume, query) || !count_match(query, reply)) continue;
     pb::VolumeSummary& summary = *reply.add_volumes() = summarize_volume(*volume);
+    // In any other list, the suffix distinguishes it from the volume that has its name now.
+    if (query.deleted()) summary.set_name(get_name_before_deletion(summary.name()));
     if (query.settings()) *summary.mutable_settings() = get_volume_settings(volume->get_record());
     if (parse_health(summary.health()) == Health::kDegraded && unreadable_ids.contains(volume->get_id()))
       summary.set_health(get_health_name(Health::kUnavailable));
@@ -213,7 +219,8 @@ Result<pb::AdminReply> Inventory::list_busiest(const pb::TopQuery& query) const 
 }
 
 Result<pb::AdminReply> Inventory::list_slow_requests(const pb::SlowRequestQuery& query) const {
-  if (!query.volume().empty() && !state_.volumes_by_name.contains(query.volume()))
+  const auto selected_volume = state_.volumes_by_name.find(query.volume());
+  if (!query.volume().empty() && selected_volume == state_.volumes_by_name.end())
     return make_error(ErrorCode::kNotFound, "volume {} does not exist", quote_text(query.volume()));
   if (query.limit() > kMaxSlowRequestCount)
     return make_error(ErrorCode::kInvalidArgument, "limit={} exceeds {}", query.limit(),
@@ -226,7 +233,7 @@ Result<pb::AdminReply> Inventory::list_slow_requests(const pb::SlowRequestQuery&
   std::vector<Row> rows;
   for (const auto& entry : loads_.get_slow_requests()) {
     entry.second.visit_requests(state_.get_time(), [&](const pb::SlowRequest& request, Duration age) {
-      if (query.volume().empty() || request.volume() == query.volume())
+      if (query.volume().empty() || VolumeId{request.volume_id()} == selected_volume->second->get_id())
         rows.push_back({&request, &entry.first, age});
     });
   }
@@ -236,6 +243,12 @@ Result<pb::AdminReply> Inventory::list_slow_requests(const pb::SlowRequestQuery&
   pb::AdminReply reply;
   for (const Row& row : std::span(rows).first(row_count)) {
     pb::SlowRequest& request = *reply.add_slow_requests() = *row.request;
+    if (const auto volume = state_.volumes.find(VolumeId{request.volume_id()});
+        volume != state_.volumes.end()) {
+      request.set_volume(volume->second->get_name());
+    } else if (request.volume_id() != 0) {
+      request.set_volume(make_retained_name(request.volume(), request.volume_id()));
+    }
     request.set_node(*row.node_name);
     request.set_age_ms(row.age / 1ms);
     const auto drive = state_.drives.find(request.drive_uuid());

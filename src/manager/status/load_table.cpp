@@ -57,6 +57,12 @@ pb::Load LoadSum::get_load() const {
   return load;
 }
 
+LoadTable::LoadTable(const ClusterState& state) : state_(state) {
+  for (const auto& [id, group] : state_.groups) {
+    if (!group.volumes.empty()) unreported_group_ids_.insert(id);
+  }
+}
+
 void LoadTable::record_report(SessionId id, const pb::PeerReport& report) {
   if (const auto node = state_.nodes.find(id); node != state_.nodes.end()) {
     if (!report.volume_loads().empty() || sessions_.contains(id)) record_loads(node->second, report);
@@ -91,11 +97,15 @@ void LoadTable::record_loads(const Node& node, const pb::PeerReport& report) {
 
 void LoadTable::record_slow_requests(const Node& node, const pb::PeerReport& report) {
   if (std::cmp_greater(report.slow_requests_size(), kMaxReportedSlowRequestCount)) return;
-  for (const pb::SlowRequest& request : report.slow_requests()) {
+  for (pb::SlowRequest request : report.slow_requests()) {
     if (request.ByteSizeLong() > kMaxSlowRequestBytes || request.age_ms() > SlowRequestLog::kLifetime / 1ms)
       continue;
-    slow_requests_[node.name].add_request(request,
-                                          state_.get_time() - static_cast<int64_t>(request.age_ms()) * 1ms);
+    // A node of release 1.2.0 reports only the name.
+    const auto volume = state_.volumes_by_name.find(request.volume());
+    if (request.volume_id() == 0 && volume != state_.volumes_by_name.end())
+      request.set_volume_id(to_integer(volume->second->get_id()));
+    const TimePoint completion_time = state_.get_time() - static_cast<int64_t>(request.age_ms()) * 1ms;
+    slow_requests_[node.name].add_request(std::move(request), completion_time);
   }
 }
 
@@ -105,6 +115,7 @@ void LoadTable::record_usage(const Shard& shard, const pb::VolumeUsage& usage) {
   const Group& group = entry->second;
   const ReplicaAssignment* assignment = group.find_assignment(usage.drive_uuid());
   if (assignment == nullptr || assignment->drive->shard != &shard || !group.is_eligible(*assignment)) return;
+  unreported_group_ids_.erase(group.get_id());
   auto& bytes_by_volume = used_bytes_[group.get_id()];
   bytes_by_volume.clear();
   for (int index = 0; index < usage.volume_ids_size(); ++index) {
@@ -155,9 +166,10 @@ std::optional<pb::Load> LoadTable::find_volume_load(const Volume& volume) const 
   return sum ? std::optional(sum->get_load()) : std::nullopt;
 }
 
-uint64_t LoadTable::get_used_bytes(const Volume& volume) const {
+std::optional<uint64_t> LoadTable::get_used_bytes(const Volume& volume) const {
   uint64_t used_bytes = 0;
   for (const Group* group : volume.groups) {
+    if (unreported_group_ids_.contains(group->get_id())) return std::nullopt;
     const auto usage = used_bytes_.find(group->get_id());
     if (usage == used_bytes_.end()) continue;
     if (const auto entry = usage->second.find(volume.get_id()); entry != usage->second.end())

@@ -3,6 +3,7 @@
 
 #include <array>
 #include <deque>
+#include <set>
 
 #include "manager/state/cluster_state.h"
 #include "protocol/latency_buckets.h"
@@ -29,7 +30,7 @@ class LoadSum {
 
 class LoadTable {
  public:
-  explicit LoadTable(const ClusterState& state) : state_(state) {}
+  explicit LoadTable(const ClusterState& state);
 
   // Call with every ping, because one without a report means that the node is idle.
   void record_report(SessionId id, const pb::PeerReport& report);
@@ -42,8 +43,8 @@ class LoadTable {
   std::optional<pb::Load> find_volume_load(const Volume& volume) const;
   // By node name.
   const std::map<std::string, SlowRequestLog>& get_slow_requests() const { return slow_requests_; }
-  // Of one copy.
-  uint64_t get_used_bytes(const Volume& volume) const;
+  // Of one copy. Empty while a group of the volume has not reported to this leader.
+  std::optional<uint64_t> get_used_bytes(const Volume& volume) const;
 
  private:
   struct Report {
@@ -64,6 +65,8 @@ class LoadTable {
   std::map<SessionId, SessionLoad> sessions_;
   std::map<std::string, SlowRequestLog> slow_requests_;
   boost::unordered_flat_map<GroupId, boost::container::flat_map<VolumeId, uint64_t>> used_bytes_;
+  // A group that this leader creates is known to start empty, so these are from earlier terms.
+  std::set<GroupId> unreported_group_ids_;
 };
 
 }  // namespace twinblock::manager

@@ -54,7 +54,8 @@ std::vector<const FieldDescriptor*> list_public_fields(const google::protobuf::D
                                                  "replica_descriptors"};
   std::vector<const FieldDescriptor*> fields;
   for (int index = 0; index < message.field_count(); ++index) {
-    if (std::ranges::count(kInternalNames, message.field(index)->name()) == 0) fields.push_back(message.field(index));
+    if (std::ranges::count(kInternalNames, message.field(index)->name()) == 0)
+      fields.push_back(message.field(index));
   }
   return fields;
 }
@@ -95,7 +96,7 @@ Json convert_volume_to_json(const pb::AdminReply& reply) {
   Json volume = convert_to_json(reply.volume().volume());
   volume["sector_size_bytes"] = decode_sector_size(reply.volume().volume().sector_size_bytes());
   volume["fence_timeout_seconds"] = get_fence_timeout(reply.volume().volume()) / 1s;
-  volume["used_bytes"] = reply.used_bytes();
+  if (reply.has_used_bytes()) volume["used_bytes"] = reply.used_bytes();
   volume["reservation"] = convert_to_json(reply.volume().reservation());
   volume["attachments"] = convert_to_json(reply.volume())["attachments"];
   volume["groups"] = convert_to_json(reply)["groups"];

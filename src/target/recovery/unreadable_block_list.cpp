@@ -1,5 +1,7 @@
 #include "target/recovery/unreadable_block_list.h"
 
+#include <set>
+
 #include "protocol/lost_range_list.h"
 #include "target/recovery/replica_context.h"
 #include "target/recovery/run_cursor.h"
@@ -72,11 +74,13 @@ Task<> UnreadableBlockList::erase_readable_blocks(BlockStore& store) {
 pb::UnreadableBlocks UnreadableBlockList::make_report(const VolumeCatalog& volumes, BlockStore& store) const {
   pb::UnreadableBlocks report;
   LostRangeList ranges;
+  std::set<VolumeId> listed_volume_ids;
   for (const auto& [block, entry] : blocks_) {
     const VolumeId volume_id = block.segment.get_volume_id();
     const VolumeLayout* layout = volumes.find_layout(volume_id);
     if (layout == nullptr || entry.awaits_space) continue;
-    if (report.block_count() < kMaxReportedBlockCount)
+    // The manager derives the health of each volume from the ranges.
+    if (listed_volume_ids.insert(volume_id).second || report.block_count() < kMaxReportedBlockCount)
       ranges.add_blocks(block, *layout, volumes.get_size_bytes(volume_id) / kBlockSize);
     report.set_block_count(report.block_count() + 1);
     if (entry.run.has_flag(kRunTorn)) {

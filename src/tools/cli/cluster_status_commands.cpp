@@ -95,9 +95,12 @@ void print_status_summary(const pb::ClusterStatus& status, const Json& managers)
         {"capacity:", fmt::format("{} used and {} provisioned of {}, counting every copy",
                                   format_size(status.used_bytes()), format_size(status.provisioned_bytes()),
                                   format_size(status.capacity_bytes()))});
+    const uint32_t retained_count = status.retained_volume_count();
     rows.push_back(
-        {"volumes:", fmt::format("{}, with {} attachments; {} connected nodes", status.volume_count(),
-                                 status.attachment_count(), status.node_count())});
+        {"volumes:",
+         fmt::format("{}{}, with {} attachments; {} connected nodes", status.volume_count() - retained_count,
+                     retained_count == 0 ? "" : fmt::format(" and {} deleted but retained", retained_count),
+                     status.attachment_count(), status.node_count())});
     rows.push_back(
         {"groups:", fmt::format("{}, of which {} degraded and {} unavailable", status.group_count(),
                                 status.degraded_group_count(), status.unavailable_group_count())});
