@@ -1,47 +1,15 @@
 """The dashboard in headless Chromium. Set TWINBLOCK_SCREENSHOT_DIRECTORY to keep screenshots."""
 
-import contextlib
 import os
 
 import pytest
 from selenium import webdriver
-from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.by import By
 from selenium.webdriver.common.keys import Keys
 
+from dashboard_support import follow_link, open_browser, read_texts, wait_for_text
 from harness.history import History
 from harness.machine import scale_load, wait_until
-
-BROWSER_ARGUMENTS = [
-    "--headless=new",
-    "--no-sandbox",
-    "--no-proxy-server",
-    "--disable-background-networking",
-    "--disable-component-update",
-    "--ignore-certificate-errors",
-    "--window-size=1920,1200",
-]
-
-
-@contextlib.contextmanager
-def open_browser(cluster):
-    options = webdriver.ChromeOptions()
-    for argument in [*BROWSER_ARGUMENTS, f"--user-data-dir={cluster.work_directory}/browser"]:
-        options.add_argument(argument)
-    options.set_capability("goog:loggingPrefs", {"browser": "ALL"})
-    with webdriver.Chrome(service=Service("/usr/bin/chromedriver"), options=options) as browser:
-        yield browser
-
-
-def read_texts(browser, selector):
-    script = "return [...document.querySelectorAll(arguments[0])].map((element) => element.textContent)"
-    return browser.execute_script(script, selector)
-
-
-def wait_for_text(browser, selector, expected_text):
-    wait_until(
-        lambda: expected_text in " ".join(read_texts(browser, selector)), f"{expected_text!r} in {selector}"
-    )
 
 
 def save_screenshot(browser, name):
@@ -100,12 +68,6 @@ def test_dashboard_shows_load_and_failures(start_cluster):
 
 def press_keys(browser, *keys):
     webdriver.ActionChains(browser).send_keys(*keys).perform()
-
-
-def follow_link(browser, text):
-    wait_until(lambda: browser.find_elements(By.LINK_TEXT, text), f"the link {text!r}")[0].send_keys(
-        Keys.ENTER
-    )
 
 
 def test_volumes_nodes_and_problems_are_linked_on_a_phone_with_a_keyboard(cluster):

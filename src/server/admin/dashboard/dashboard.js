@@ -40,6 +40,12 @@ function appendSample(name, value) {
   return peak;
 }
 
+// The manager keeps no history, so a peak covers only the samples of this page.
+function describePeak(name, peakText) {
+  const sampledSeconds = Math.max(Math.ceil((Date.now() - chartSamples[name][0].time) / 1000), 1);
+  return `peak ${peakText}, seen by this page in ${formatDuration(sampledSeconds)}`;
+}
+
 // The health covers only the redundancy, so it never appears without the problems.
 function renderHealth({ health, problem_count: problemCount, worst_severity: severity }) {
   const problemSummary = `${formatQuantity(problemCount, "problem")}, worst: ${severity}`;
@@ -69,15 +75,15 @@ function renderCards(status) {
   // A manager that refuses to lead has no load.
   const { load = { read_iops: 0, write_iops: 0, p99_us: 0, max_latency_us: 0 } } = status;
   setText("iops", formatCount(getIops(load)));
-  setText("iops-detail", `${formatCount(load.write_iops)} writes · 2-minute peak ${formatCount(appendSample("iops", getIops(load)))}`);
+  setText("iops-detail", `${formatCount(load.write_iops)} writes · ${describePeak("iops", formatCount(appendSample("iops", getIops(load))))}`);
   setText("p99", load.p99_us > 0 ? formatLatency(load.p99_us) : "No IO");
-  setText("p99-detail", `longest ${formatLatency(load.max_latency_us)} · 2-minute peak ${formatLatency(appendSample("p99", load.p99_us))}`);
+  setText("p99-detail", `longest ${formatLatency(load.max_latency_us)} · ${describePeak("p99", formatLatency(appendSample("p99", load.p99_us)))}`);
 }
 
 function createProblem(problem, isSelected) {
   const heading = createElement("p", "", createState(problem.severity), " ", createElement("strong", "", problem.description));
   const item = createElement("li", "", heading, createElement("p", "", problem.action));
-  const volumeLinks = problem.volumes.map(createVolumeLink);
+  const volumeLinks = problem.volumes.map((name) => createVolumeLink(name));
   if (problem.volume_count > volumeLinks.length) {
     volumeLinks.splice(0, Infinity, createLink("volumes", { problem_id: problem.id }, `all ${formatCount(problem.volume_count)}`));
   }
@@ -139,13 +145,16 @@ function summarizeTarget({ id, state, cause, rack, drives }) {
 function renderStatus(status) {
   renderHealth(status);
   const upCount = status.targets.filter((target) => target.state === "up").length;
-  setText("summary", [
+  const retainedCount = status.retained_volume_count;
+  const summaryParts = [
     `leader ${status.leader}`,
     `${upCount} of ${status.targets.length} targets up`,
-    formatQuantity(status.volume_count, "volume"),
+    formatQuantity(status.volume_count - retainedCount, "volume"),
+    ...(retainedCount > 0 ? [createLink("volumes", { deleted: true }, `${formatCount(retainedCount)} deleted but retained`)] : []),
     formatQuantity(status.attachment_count, "attachment"),
     formatQuantity(status.node_count, "connected node"),
-  ].join(" · "));
+  ];
+  updateChildren(getElement("summary"), [createElement("span", "", ...joinNodes(summaryParts, " · "))]);
   renderCards(status);
   updateChildren(getElement("map"), createRacks(status.targets.map(summarizeTarget).sort((left, right) => compareNames(left.id, right.id))));
 }
@@ -157,10 +166,11 @@ const VIEWS = new Map([
   ["volume", { sectionId: "volume", loadView: loadVolume }],
   ["slow-requests", { sectionId: "slow-requests", loadView: loadSlowRequests }],
 ]);
+const UNKNOWN_VIEW = { sectionId: "view-error", loadView: () => () => setText("view-error", "This address is not a page of the dashboard.") };
 
 function parseLocation() {
-  const [view, query] = location.hash.slice(2).split("?");
-  return { view: VIEWS.has(view) ? view : "overview", parameters: Object.fromEntries(new URLSearchParams(query)) };
+  const [path, query] = (location.hash || "#/").split("?");
+  return { view: path.replace(/^#\//, "") || "overview", parameters: Object.fromEntries(new URLSearchParams(query)) };
 }
 
 function showSection(view, sectionId) {
@@ -176,22 +186,20 @@ function showSection(view, sectionId) {
 
 async function loadPage() {
   const { view, parameters } = parseLocation();
-  let { sectionId, loadView } = VIEWS.get(view);
+  let { sectionId, loadView } = VIEWS.get(view) ?? UNKNOWN_VIEW;
   // A deleted volume or a mistyped address does not make the status stale.
   const handleViewError = (error) => {
     if (![400, 404].includes(error.statusCode)) throw error;
     sectionId = "view-error";
     return () => setText(sectionId, error.message);
   };
-  const [status, volumeStatus, renderView] = await Promise.all([
+  const [status, renderView] = await Promise.all([
     fetchJson("status"),
-    view === "volume" ? fetchJson("status", { volume: parameters.name }) : null,
     Promise.resolve(loadView(view, parameters)).catch(handleViewError),
   ]);
   return () => {
     renderStatus(status);
-    renderProblems(volumeStatus ?? status, parameters);
-    renderView();
+    renderProblems(renderView() ?? status, parameters);
     showSection(view, sectionId);
   };
 }

@@ -5,6 +5,7 @@ const PAGE_SIZE = 50;
 const MAX_NODE_LINK_COUNT = 3;
 
 const getIops = (load) => (load ? load.read_iops + load.write_iops : 0);
+const formatUsedSize = (volume) => (volume.used_bytes === undefined ? "unknown" : formatSize(volume.used_bytes));
 const createState = (state) => createElement("span", `badge ${state}`, state);
 
 // A phone omits the optional columns.
@@ -15,11 +16,11 @@ const LOAD_COLUMNS = [
   { title: "Errors", className: "number optional", getCell: ({ load }) => formatCount(load?.errors ?? 0) },
 ];
 const VOLUME_COLUMNS = [
-  { title: "Volume", getCell: (volume) => createVolumeLink(volume.name) },
+  { title: "Volume", getCell: (volume) => createVolumeLink(volume.name, volume.volume_id) },
   { title: "Health", getCell: (volume) => createState(volume.health) },
   { title: "Nodes", getCell: createNodeLinks },
   { title: "Labels", className: "optional", getCell: (volume) => volume.labels.join(", ") },
-  { title: "Used", className: "number optional", getCell: (volume) => formatSize(volume.used_bytes) },
+  { title: "Used", className: "number optional", getCell: formatUsedSize },
   { title: "Size", className: "number optional", getCell: (volume) => formatSize(volume.size_bytes) },
   ...LOAD_COLUMNS,
 ];
@@ -31,7 +32,7 @@ const NODE_COLUMNS = [
   ...LOAD_COLUMNS,
 ];
 const SLOW_REQUEST_COLUMNS = [
-  { title: "Volume", getCell: (request) => createVolumeLink(request.volume) },
+  { title: "Volume", getCell: (request) => createVolumeLink(request.volume, request.volume_id) },
   { title: "Node", className: "optional", getCell: (request) => createNodeLink(request.node) },
   { title: "Request", className: "optional", getCell: (request) => `${request.operation} ${formatSize(request.size_bytes)}` },
   { title: "Age", className: "number", getCell: (request) => formatDuration(Math.round(request.age_ms / 1000)) },
@@ -52,14 +53,15 @@ function renderTable(sectionId, columns, entries) {
   updateChildren(getElement(`${sectionId}-rows`), entries.map((entry) => createRow("td", (column) => column.getCell(entry))));
 }
 
-function createNodeLinks({ name, nodes }) {
+function createNodeLinks({ name, volume_id: volumeId, nodes }) {
   const links = nodes.slice(0, MAX_NODE_LINK_COUNT).map(createNodeLink);
-  if (nodes.length > links.length) links.push(createLink("volume", { name }, `${nodes.length - links.length} more`));
+  if (nodes.length > links.length) links.push(createLink("volume", { name, volume_id: volumeId }, `${nodes.length - links.length} more`));
   return createElement("span", "", ...joinNodes(links));
 }
 
-function describeList(view, { node, target, problem_id: problemId }) {
+function describeList(view, { node, target, deleted, problem_id: problemId }) {
   if (view === "nodes") return "Nodes";
+  if (deleted === "true") return "Deleted volumes that are retained";
   if (node) return `Volumes attached by node ${node}`;
   if (target) return `Volumes with a replica on target ${target}`;
   return problemId ? "Volumes affected by the problem" : "Volumes";
@@ -78,7 +80,7 @@ function renderPageLinks(view, parameters, rowCount, totalCount) {
   }
 }
 
-// Each loader returns the function that renders its view.
+// Each loader returns the function that renders its view. That may return a status with only the problems of the view.
 async function loadList(view, parameters) {
   const reply = await fetchJson(view, { ...parameters, limit: PAGE_SIZE });
   // The list has shrunk to end before this page.
@@ -96,22 +98,42 @@ async function loadSlowRequests(view, parameters) {
   return () => renderTable(view, SLOW_REQUEST_COLUMNS, reply.slow_requests);
 }
 
-async function loadVolume(_view, { name }) {
-  const volume = await fetchJson(`volumes/${encodeURIComponent(name)}`);
+const fetchVolume = (name) => fetchJson(`volumes/${encodeURIComponent(name)}`);
+
+function describeVolume(volume) {
   const targets = new Set(volume.groups.flatMap((group) => group.replicas.map((replica) => replica.target)));
-  const fields = {
-    Space: [`${formatSize(volume.used_bytes)} used of ${formatSize(volume.size_bytes)}`],
-    Copies: [String(volume.copy_count)],
+  return {
     Protected: [volume.is_protected ? "yes" : "no"],
-    Labels: volume.labels,
     Nodes: volume.attachments.map(({ node, mode }) => createElement("span", "", createNodeLink(node), ` (${mode})`)),
     Targets: [...targets].sort(compareNames).map(createTargetLink),
   };
+}
+
+// The page follows one volume through renames and its deletion. An address without an id gets that of the first reply.
+async function loadVolume(view, parameters) {
+  if (!parameters.name && !parameters.volume_id) throw new RequestError("The address names no volume.", 400);
+  const volumeId = Number(parameters.volume_id) || (await fetchVolume(parameters.name ?? "")).volume_id;
+  const [summary] = (await fetchJson("volumes", { volume_id: volumeId })).volumes;
+  if (!summary) throw new RequestError(`Volume ${parameters.name ?? ""} with id ${volumeId} has been deleted.`, 404);
+  const isRetained = summary.remaining_retention_seconds !== undefined;
+  const [volume, status] = await Promise.all([isRetained ? null : fetchVolume(summary.name), fetchJson("status", { volume: summary.name })]);
+  // The name has passed to another volume between the requests.
+  if (volume && volume.volume_id !== volumeId) return loadVolume(view, { ...parameters, volume_id: volumeId });
+  const fields = {
+    Space: [`${formatUsedSize(summary)} used of ${formatSize(summary.size_bytes)}`],
+    Copies: [String(summary.copy_count)],
+    Labels: summary.labels,
+    ...(volume ? describeVolume(volume) : { Deleted: [`retained for another ${formatDuration(summary.remaining_retention_seconds)}`] }),
+  };
+  const previousName = parameters.name?.split("~")[0];
+  const isRenamed = previousName && previousName !== summary.name.split("~")[0];
   return () => {
-    setText("volume-title", `Volume ${name}`);
+    if (!parameters.volume_id) history.replaceState(null, "", formatLocation(view, { ...parameters, volume_id: volumeId }));
+    setText("volume-title", `Volume ${summary.name}${isRenamed ? ` (renamed from ${previousName})` : ""}`);
     updateChildren(getElement("volume-fields"), Object.entries(fields).flatMap(([title, values]) => [
       createElement("dt", "", title),
       createElement("dd", "", ...(values.length > 0 ? joinNodes(values) : ["none"])),
     ]));
+    return status;
   };
 }

@@ -2,6 +2,7 @@
 "use strict";
 
 const REQUEST_TIMEOUT_MS = 5000;
+const TOKEN_PREFIX = "twinblock-read-";
 const NEW_LINK_ADVICE = 'Run "twinblock cluster dashboard" for a new link.';
 const FAILOVER_ADVICE = 'Check "twinblock cluster status". If another manager leads now, "twinblock cluster dashboard" gives a new link.';
 
@@ -41,10 +42,14 @@ function createLink(view, parameters, ...children) {
   return link;
 }
 
-const createVolumeLink = (name) => createLink("volume", { name }, name);
+// A name can pass to another volume, so a link carries the id if that is known. The name of a deleted volume contains it.
+function createVolumeLink(name, volumeId = name.split("~deleted-")[1]) {
+  return createLink("volume", volumeId ? { name, volume_id: volumeId } : { name }, name);
+}
+
 const createNodeLink = (node) => createLink("volumes", { node }, node);
 const createTargetLink = (target) => createLink("volumes", { target }, target);
-const joinNodes = (nodes) => nodes.flatMap((node) => [", ", node]).slice(1);
+const joinNodes = (nodes, separator = ", ") => nodes.flatMap((node) => [separator, node]).slice(1);
 
 // Keeps the nodes that have not changed, so that the focus, selections and tooltips survive a poll.
 function updateChildren(parent, children) {
@@ -77,7 +82,7 @@ class RequestError extends Error {
 
 // The token arrives in the fragment, which a browser does not send, and is removed from the address bar.
 function storeToken() {
-  if (!location.hash || location.hash.startsWith("#/")) return;
+  if (!location.hash.startsWith(`#${TOKEN_PREFIX}`)) return;
   sessionStorage.setItem("token", location.hash.slice(1));
   history.replaceState(null, "", location.pathname);
 }
