@@ -9,6 +9,7 @@
 #include "manager/groups/needed_drives.h"
 #include "manager/groups/replica_trust.h"
 #include "manager/groups/unreadable_blocks.h"
+#include "manager/placement/stripe_positions.h"
 #include "manager/volumes/node_service.h"
 #include "protocol/group_record.h"
 #include "protocol/names.h"
@@ -251,12 +252,16 @@ Status MaintenanceService::check_drain_space(DriveList drives) {
     used_bytes += group->used_bytes;
     provisioned_bytes += group->provisioned_bytes;
   }
+  const DriveList members = list_allocated_drives(*groups.front());
+  const bool spans_racks = count_racks(members) > 1 && std::ranges::any_of(members, [](const Drive* member) {
+                             return !member->target->stored->rack().empty();
+                           });
   return make_error(
       ErrorCode::kNoSpace,
       "the other drives lack the space for {} replicas with {} used and {} provisioned, such as "
-      "that of {}; add drives or delete data first",
-      groups.size(), format_size(used_bytes), format_size(provisioned_bytes),
-      describe_group(*groups.front()));
+      "that of {}{}; add drives or delete data first",
+      groups.size(), format_size(used_bytes), format_size(provisioned_bytes), describe_group(*groups.front()),
+      spans_racks ? ", whose copies must stay in different racks" : "");
 }
 
 Result<std::string> MaintenanceService::drain_drives(const DriveList& drives) {

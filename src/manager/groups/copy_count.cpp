@@ -23,6 +23,22 @@ std::optional<uint32_t> find_new_copy_count(const Group& group) {
   return copy_count;
 }
 
+CopyBytes get_pending_copy_bytes(const ClusterState& state) {
+  CopyBytes bytes;
+  const auto add_group = [&](const Group& group) {
+    const size_t charged_count = std::max<size_t>(group.get_active().copy_count(), group.allocations.size());
+    if (get_requested_copy_count(group) <= charged_count) return;
+    bytes.provisioned_bytes += group.provisioned_bytes;
+    bytes.used_bytes += group.used_bytes;
+  };
+  // A request wakes its groups, and they are incomplete from their next reconciliation.
+  for (const Group* group : state.dirty_groups) add_group(*group);
+  for (const GroupId id : state.incomplete_groups) {
+    if (const Group& group = state.groups.at(id); !group.is_dirty) add_group(group);
+  }
+  return bytes;
+}
+
 Status check_copy_space(const ClusterState& state, Placement& placement, const Volume& volume,
                         uint32_t copy_count) {
   uint64_t provisioned_bytes = 0;
@@ -38,23 +54,26 @@ Status check_copy_space(const ClusterState& state, Placement& placement, const V
                         "no further target is up with space for a copy of group {}; add one first",
                         to_integer(group->get_id()));
     }
+    if (get_requested_copy_count(*group) >= copy_count) continue;
     provisioned_bytes += group->provisioned_bytes;
     used_bytes += group->used_bytes;
   }
-  double provisionable_bytes = 0;
-  double free_bytes = 0;
+  if (provisioned_bytes == 0) return {};
+  const CopyBytes pending = get_pending_copy_bytes(state);
+  const double provisionable_bytes = placement.get_capacity().get_replica_surplus_bytes(copy_count) -
+                                     static_cast<double>(pending.provisioned_bytes);
+  double free_bytes = -static_cast<double>(pending.used_bytes);
   for (const auto& [key, drive] : state.placeable_drives) {
-    const auto capacity_bytes = static_cast<double>(drive->stored->capacity_bytes());
-    provisionable_bytes +=
-        capacity_bytes * state.options.overcommit_ratio - static_cast<double>(drive->provisioned_bytes);
-    free_bytes += capacity_bytes * (kFullFraction - get_projected_fraction(*drive));
+    free_bytes += static_cast<double>(drive->stored->capacity_bytes()) *
+                  (kFullFraction - get_projected_fraction(*drive));
   }
-  if (static_cast<double>(provisioned_bytes) <= std::max(provisionable_bytes, 0.0) &&
+  if (static_cast<double>(provisioned_bytes) <= provisionable_bytes &&
       static_cast<double>(used_bytes) <= std::max(free_bytes, 0.0))
     return {};
   return make_error(
       ErrorCode::kNoSpace,
-      "another copy of the groups of volume {} needs {} provisioned and {} used; add drives first",
+      "another copy of the groups of volume {} needs {} provisioned and {} used outside the rebuild reserve; "
+      "add drives first",
       volume.get_name(), format_size(provisioned_bytes), format_size(used_bytes));
 }
 

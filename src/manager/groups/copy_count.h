@@ -12,7 +12,14 @@ uint32_t get_requested_copy_count(const Group& group);
 // Has a value if the volumes of the group ask for another count, and the group is stable enough to change it.
 std::optional<uint32_t> find_new_copy_count(const Group& group);
 
-// Fails unless the groups of the volume can have `copy_count` copies.
+struct CopyBytes {
+  uint64_t provisioned_bytes = 0;
+  uint64_t used_bytes = 0;
+};
+
+// Of the copies that volumes have been granted, and that no drive is charged for before the next epoch.
+CopyBytes get_pending_copy_bytes(const ClusterState& state);
+// Fails unless the groups of the volume can have `copy_count` copies outside the rebuild reserve.
 Status check_copy_space(const ClusterState& state, Placement& placement, const Volume& volume,
                         uint32_t copy_count);
 

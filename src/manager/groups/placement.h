@@ -25,8 +25,11 @@ class Placement {
                                        uint64_t min_used_bytes = 0);
   // The same for one member, among the connected_peers of its target.
   Drive* choose_connected_replacement(const Group& group, Drive& member);
+  // The same as choose_replacement_with_space(), among the drives that meet `condition`.
+  Drive* choose_replacement_if(const Group& group, const DriveList& members,
+                               std::function<bool(const Drive&)> condition);
   // Returns a drive to take over the replica on `source` within its provisionable bytes and
-  // `max_used_fraction`, or null.
+  // `max_used_fraction`, or null. The group keeps its number of racks, if the pool has that many.
   Drive* choose_move_destination(const Group& group, const Drive& source,
                                  double max_used_fraction = kFullFraction);
   // The same, but with overcommit the provisioned bytes set no limit.
@@ -38,14 +41,18 @@ class Placement {
   // Positive if the move widens a stripe or an affinity, or exceeds mirror_target_limit.
   double get_locality_penalty(const Group& group, const DestinationFilter& filter,
                               const Drive& destination) const;
+  // Whether the group has an affinity with the maximum number of targets, and `drive` is on none of them.
+  bool is_outside_affinity(const Group& group, const Drive& drive) const;
+  bool can_use_more_racks(const Group& group);
 
   const PoolCapacity& get_capacity();
-  bool has_enough_racks(uint32_t copy_count) { return get_capacity().has_enough_racks(copy_count); }
 
  private:
   DestinationFilter make_copy_filter(const Group& group, DriveList members) const;
   // Ignores the provisioned bytes, and then the racks too.
   Drive* choose_fallback_destination(const Group& group, DestinationFilter filter) const;
+  // `filter` is from make_move_filter(). If no further rack has space, the group keeps those that it has.
+  Drive* choose_drive_for_move(const Group& group, DestinationFilter filter);
 
   ClusterState& state_;
   std::optional<PoolCapacity> capacity_;

@@ -240,10 +240,14 @@ bool ReplicaMover::relieve_filling_drives(double fill_threshold) {
 Drive* ReplicaMover::choose_relief_destination(Group& group, const Drive& source, double fill_threshold) {
   const double fraction = get_projected_fraction(source);
   if (group.used_bytes == 0 || fraction <= fill_threshold) return nullptr;
-  // Only a drive that may fill up justifies a wider stripe.
+  // Only a drive that may fill up justifies a wider stripe or affinity.
   if (fraction <= kMinFillThreshold && list_inseparable_groups(state_, group).size() > 1) return nullptr;
   const double half_group_fraction = get_projected_fraction(source, group.used_bytes / 2) - fraction;
-  return placement_.choose_emptier_destination(group, source, fraction - half_group_fraction);
+  Drive* destination = placement_.choose_emptier_destination(group, source, fraction - half_group_fraction);
+  if (destination != nullptr && fraction <= kMinFillThreshold &&
+      placement_.is_outside_affinity(group, *destination))
+    return nullptr;
+  return destination;
 }
 
 // Each drive starts one move in a pass, as in plan_rebalance().

@@ -151,6 +151,7 @@ class ExtentBuilder {
            std::ranges::all_of(
                group.allocations,
                [&](const Group::DriveAllocation& allocation) { return has_free_space(*allocation.drive); }) &&
+           (!filter_.needs_distinct_rack || count_racks(list_allocated_drives(group)) == copy_count_) &&
            accepts_volumes(group) && !has_other_affinity(group) &&
            // M6. A resize would reuse the segment indexes of the other history.
            group.get_active().retained_segments().empty();

@@ -96,6 +96,14 @@ double PoolCapacity::get_pool_surplus_bytes(uint32_t copy_count) const {
   return std::max(surplus_bytes, 0.0) / copy_count;
 }
 
+double PoolCapacity::get_replica_surplus_bytes(uint32_t copy_count) const {
+  const DestinationFilter filter = make_column_filter(0, copy_count);
+  double surplus_bytes = 0;
+  for (const auto& [key, drive] : state_.placeable_drives)
+    surplus_bytes += filter.get_provisionable_surplus(*drive);
+  return std::clamp(surplus_bytes, 0.0, get_pool_surplus_bytes(copy_count) * copy_count);
+}
+
 Status PoolCapacity::make_no_space_error(uint64_t size_bytes, uint32_t copy_count) const {
   DestinationFilter filter = make_column_filter(0, copy_count);
   const double rack_limit_bytes = compute_max_volume_bytes(state_, filter, copy_count);

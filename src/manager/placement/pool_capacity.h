@@ -17,6 +17,8 @@ class PoolCapacity {
   uint64_t get_group_limit_bytes() const { return group_limit_bytes_; }
   size_t get_target_count() const { return target_sizes_.size(); }
   bool has_enough_racks(uint32_t copy_count) const { return rack_count_ >= copy_count; }
+  // The number of racks that a group with `copy_count` copies can use.
+  size_t get_max_rack_count(uint32_t copy_count) const { return std::min<size_t>(rack_count_, copy_count); }
   double get_capacity_fraction(const Target& target) const;
 
   // Accepts the drives that can take a new column and keep their share of the rebuild reserve.
@@ -24,6 +26,8 @@ class PoolCapacity {
   // The size of the largest new volume with which all replicas still fit outside the largest target. Infinite
   // if the column filter alone ensures that.
   double get_pool_surplus_bytes(uint32_t copy_count) const;
+  // The sum of the replica bytes that can be added outside the rebuild reserve for `copy_count` copies.
+  double get_replica_surplus_bytes(uint32_t copy_count) const;
   Status make_no_space_error(uint64_t size_bytes, uint32_t copy_count) const;
 
  private:

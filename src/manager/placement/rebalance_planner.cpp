@@ -100,7 +100,7 @@ std::optional<BalanceMove> RebalancePlanner::choose_move(const Drive& source) co
   for (Group* group : list_movable_groups(source)) {
     const uint32_t copy_count = group->get_active().copy_count();
     const bool shares_rack = shares_rack_with_mirror(*group, source) &&
-                             placement_.has_enough_racks(copy_count) &&
+                             placement_.can_use_more_racks(*group) &&
                              !may_move_locally(state_, *group, source);
     const double min_difference = kMinDifferenceFactor * get_load(source, group->provisioned_bytes);
     if (!shares_rack && max_difference <= std::max(min_difference, load_tolerance_)) continue;
@@ -129,6 +129,7 @@ std::optional<BalanceMove> RebalancePlanner::choose_move(const Drive& source) co
     };
     if (move.destination == nullptr || !std::ranges::all_of(move.groups, accepts_destination)) continue;
     if (shares_rack) return move;
+    if (placement_.is_outside_affinity(*group, *move.destination)) continue;
     const std::optional<double> cost = compute_move_cost(*group, source, *move.destination);
     if (!cost) continue;
     const std::pair rank(move.destination->incoming_copy_count >= kMaxMovesPerDrive,

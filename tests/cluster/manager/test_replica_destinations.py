@@ -1,12 +1,12 @@
 """The drives that receive replicas after a restart, a probation, a drive replacement or a drain."""
 
 import os
+import signal
 import time
 
 import pytest
 
 from harness.history import History
-from harness.known_issue import expect_defect, known_issue
 from maintenance_support import start_targets, wait_for_problem
 from recovery_support import MIB, fill_volume
 
@@ -34,7 +34,6 @@ def list_single_rack_groups(cluster, volume_names):
 
 
 @pytest.mark.slow
-@known_issue("the drive of the first shard that registers receives the groups of the other shards")
 def test_replicas_rejoin_on_their_drives_after_a_restart_with_two_shards(start_cluster):
     cluster = start_cluster(targets=3, drives=2, shards=2, drive_size="256M")
     cluster.create_volume("data", "64M", copies=3)
@@ -44,12 +43,10 @@ def test_replicas_rejoin_on_their_drives_after_a_restart_with_two_shards(start_c
         cluster.run("target", "restart", "target-1")
         cluster.wait_until_healthy()
         drives = get_drives_by_group(cluster, "data", "target-1")
-        with expect_defect():
-            assert drives == expected_drives
+        assert drives == expected_drives
 
 
 @pytest.mark.slow
-@known_issue("the end of a probation assigns all groups to the first drive of the target")
 def test_replicas_rejoin_on_their_drives_after_a_probation(start_cluster):
     cluster = start_cluster(targets=3, drives=2, shards=1, drive_size="256M")
     history = History(cluster, cluster.create_volume("data", "64M", copies=3))
@@ -63,12 +60,10 @@ def test_replicas_rejoin_on_their_drives_after_a_probation(start_cluster):
     cluster.wait_until_healthy()
     recorder.stop_without_errors()
     drives = get_drives_by_group(cluster, "data", "target-1")
-    with expect_defect():
-        assert drives == expected_drives
+    assert drives == expected_drives
 
 
 @pytest.mark.slow
-@known_issue("a blocked copy does not continue on another drive of the same target")
 def test_blocked_rebuild_continues_on_a_new_drive_of_the_same_target(start_cluster):
     cluster = start_cluster(targets=2, drives=2, shards=1, drive_size="256M")
     cluster.create_volume("data", "300M")
@@ -79,14 +74,12 @@ def test_blocked_rebuild_continues_on_a_new_drive_of_the_same_target(start_clust
     start_targets(cluster, "target-1")
     wait_for_problem(cluster, cause="rebuild_without_space")
     cluster.run("drive", "add", "target-1", cluster.get_drive_path("target-1", 3), size="256M")
-    cluster.run("cluster", "wait", "--timeout", "25", check=False)
-    causes = [problem["cause"] for problem in cluster.get_status()["problems"]]
-    with expect_defect():
-        assert "rebuild_without_space" not in causes
+    os.kill(cluster.get_pid("target-1"), signal.SIGHUP)
+    cluster.wait_until_healthy()
+    assert len(set(get_drives_by_group(cluster, "data", "target-1").values())) == 2
 
 
 @pytest.mark.slow
-@known_issue("a move ignores the racks of a group that has more copies than the cluster has racks")
 def test_two_copy_volumes_stay_in_two_racks_beside_a_three_copy_volume(start_cluster):
     cluster = start_cluster(targets=7, racks=2, drive_size="1G")
     volume_names = [f"volume{index}" for index in range(6)]
@@ -101,5 +94,4 @@ def test_two_copy_volumes_stay_in_two_racks_beside_a_three_copy_volume(start_clu
         cluster.run("cluster", "rebalance")
     cluster.wait_until_healthy()
     group_ids = list_single_rack_groups(cluster, volume_names)
-    with expect_defect():
-        assert group_ids == []
+    assert group_ids == []
