@@ -155,6 +155,9 @@ Task<Result<std::unique_ptr<VolumeAttachment>>> Node::create_attachment(const At
   request.set_mode(options.mode);
   request.set_preempt(options.preempt);
   request.set_expected_attachment_id(to_integer(options.expected_attachment_id));
+  if (options.mode != pb::ATTACHMENT_MODE_READ_ONLY)
+    request.set_is_recorder(options.inspecting_attachment_id != AttachmentId{});
+  request.set_inspecting_attachment_id(to_integer(options.inspecting_attachment_id));
   request.set_resumed_attachment_id(to_integer(options.resumed_attachment_id));
   if (options.resumed_attachment_id != AttachmentId{}) request.set_resume_kind(pb::RESUME_KIND_REPLACE);
   request.set_idempotency_key(options.resume_key);

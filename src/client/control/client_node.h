@@ -31,7 +31,8 @@ struct AttachOptions {
   uint64_t resume_key = 0;
   // A resume, or its refusal, does not wait for the fence. The attachment's IO does, within `io_timeout`.
   bool returns_before_fence = false;
-  AttachmentId expected_attachment_id{};  // See pb::AttachRequest.
+  AttachmentId expected_attachment_id{};    // See pb::AttachRequest.
+  AttachmentId inspecting_attachment_id{};  // Nonzero only for `history record`. See pb::AttachRequest.
 };
 
 struct ClientStatistics {

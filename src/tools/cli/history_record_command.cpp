@@ -36,6 +36,7 @@ struct RecordOptions {
   bool preempt = false;
   bool reattach = false;
   bool is_read_back = false;
+  bool overwrites_unreadable_blocks = false;
   double duration_seconds = 0;
   std::string ready_path;
   WorkloadOptions workload;
@@ -181,16 +182,36 @@ class RecordingRun {
   }
 
   Task<> check_volume(Node& node, std::string volume_name) {
-    record_failure(co_await check_no_foreign_data(*node.client, std::move(volume_name)));
+    const auto inspection =
+        co_await check_no_foreign_data(*node.client, volume_name, options_.overwrites_unreadable_blocks);
+    record_failure(inspection.get_status());
+    if (inspection.is_ok()) inspections_[volume_name] = *inspection;
+  }
+
+  // Ends the run if the volume is no longer the one in which the inspection has found no foreign data.
+  Task<Result<std::unique_ptr<RecordedAttachment>>> attach_volume(Node& node, std::string volume_name) {
+    const VolumeInspection inspection = inspections_[volume_name];
+    const AttachOptions attach_options{
+        .volume_name = volume_name,
+        .mode = options_.is_read_back ? pb::ATTACHMENT_MODE_READ_ONLY : options_.mode,
+        .preempt = options_.preempt,
+        .inspecting_attachment_id = inspection.attachment_id};
+    auto attachment =
+        co_await RecordedAttachment::attach(*node.client, node.name, attach_options, recording_);
+    if (attachment.is_ok() && inspection.volume_id != 0 &&
+        (*attachment)->get_volume_id() != inspection.volume_id) {
+      std::ignore = co_await (*attachment)->detach();
+      attachment = make_error(ErrorCode::kAlreadyExists, "another volume has taken the name {}", volume_name);
+    }
+    if (attachment.get_code() == ErrorCode::kAlreadyExists) {
+      record_failure(attachment.get_status());
+      stop_.request_stop();
+    }
+    co_return attachment;
   }
 
   Task<> run_session(Node& node, std::string volume_name) {
-    const AttachOptions attach_options{
-        .volume_name = std::move(volume_name),
-        .mode = options_.is_read_back ? pb::ATTACHMENT_MODE_READ_ONLY : options_.mode,
-        .preempt = options_.preempt};
-    auto attachment =
-        co_await RecordedAttachment::attach(*node.client, node.name, attach_options, recording_);
+    auto attachment = co_await attach_volume(node, volume_name);
     if (!attachment.is_ok()) {
       record_failure(attachment.get_status());
       stop_.request_stop();
@@ -201,7 +222,7 @@ class RecordingRun {
       if (!options_.reattach || options_.is_read_back) break;
       co_await stop_.wait_until(environment_.get_time() + environment_.get_random().add_jitter(200ms));
       if (stop_.is_requested()) break;
-      attachment = co_await RecordedAttachment::attach(*node.client, node.name, attach_options, recording_);
+      attachment = co_await attach_volume(node, volume_name);
     }
   }
 
@@ -224,6 +245,7 @@ class RecordingRun {
   const RecordOptions& options_;
   Recording recording_;
   std::vector<Node> nodes_;
+  std::map<std::string, VolumeInspection> inspections_;  // By volume name. Zero if the run only reads.
   size_t unattached_count_ = 0;
   uint64_t fenced_count_ = 0;
   TimePoint start_time_;
@@ -332,6 +354,8 @@ const CommandRegistration kRecordRegistration([](CommandLine& command_line) {
       ->transform(CLI::CheckedTransformer(modes).description(""));
   command.add_flag("--preempt", options->preempt, "Fence conflicting attachments");
   command.add_flag("--reattach", options->reattach, "Attach again after a fence");
+  command.add_flag("--overwrite-unreadable-blocks", options->overwrites_unreadable_blocks,
+                   "Accept a volume with lost or damaged blocks, which then cannot be recovered");
   command.add_flag("--read-back", options->is_read_back, "Only read the working set once; fail on any error");
   command.add_option("--seconds", options->duration_seconds, "Duration (default: until SIGTERM or SIGINT)")
       ->check(CLI::Range(0.0, 1e9));

@@ -6,17 +6,24 @@
 namespace twinblock::history {
 namespace {
 
-Task<Status> check_range(Attachment& attachment, ByteRange range) {
+Task<Status> check_range(Attachment& attachment, ByteRange range, bool accepts_unreadable_blocks) {
   const pb::VolumeRecord volume = attachment.get_volume_state().volume();
   Buffer data;
   for (uint64_t offset_bytes = range.offset_bytes; offset_bytes < range.get_end();
        offset_bytes += data.size()) {
     data.resize(std::min<uint64_t>(range.get_end() - offset_bytes, kStripeUnitBlockCount * kBlockSize));
     const Status status = co_await attachment.read(offset_bytes, data);
-    // An unreadable block has no data to protect, but its neighbors may.
     if (status.get_code() == ErrorCode::kDataLoss) {
+      // An overwrite frees the versions that a salvage has preserved, and ends the repair of a damaged block.
+      if (!accepts_unreadable_blocks) {
+        co_return make_error(ErrorCode::kDataLoss,
+                             "volume {} has an unreadable block in the {} bytes at offset {}, which may be "
+                             "recoverable data of an application; --overwrite-unreadable-blocks destroys it",
+                             volume.name(), data.size(), offset_bytes);
+      }
       for (size_t position = 0; data.size() > kBlockSize && position < data.size(); position += kBlockSize)
-        TWINBLOCK_CO_RETURN_IF_ERROR(co_await check_range(attachment, {offset_bytes + position, kBlockSize}));
+        TWINBLOCK_CO_RETURN_IF_ERROR(
+            co_await check_range(attachment, {offset_bytes + position, kBlockSize}, true));
       continue;
     }
     TWINBLOCK_CO_RETURN_IF_ERROR(status);
@@ -34,13 +41,13 @@ Task<Status> check_range(Attachment& attachment, ByteRange range) {
   co_return Status();
 }
 
-Task<Status> check_data_blocks(Attachment& attachment) {
+Task<Status> check_data_blocks(Attachment& attachment, bool accepts_unreadable_blocks) {
   const uint64_t size_bytes = attachment.get_volume_state().volume().size_bytes();
   for (uint64_t offset_bytes = 0; offset_bytes < size_bytes;) {
     const auto status = co_await attachment.get_block_status({offset_bytes, size_bytes - offset_bytes});
     if (!status.is_ok()) co_return status.get_status();
     for (const ByteRange& range : status->data_ranges)
-      TWINBLOCK_CO_RETURN_IF_ERROR(co_await check_range(attachment, range));
+      TWINBLOCK_CO_RETURN_IF_ERROR(co_await check_range(attachment, range, accepts_unreadable_blocks));
     offset_bytes = status->end_bytes;
   }
   co_return Status();
@@ -48,13 +55,18 @@ Task<Status> check_data_blocks(Attachment& attachment) {
 
 }  // namespace
 
-Task<Status> check_no_foreign_data(ClientNode& node, std::string volume_name) {
+Task<Result<VolumeInspection>> check_no_foreign_data(ClientNode& node, std::string volume_name,
+                                                     bool accepts_unreadable_blocks) {
   const AttachOptions options{.volume_name = std::move(volume_name), .mode = pb::ATTACHMENT_MODE_READ_ONLY};
   const auto attachment = co_await node.attach(options);
   if (!attachment.is_ok()) co_return attachment.get_status();
-  Status status = co_await check_data_blocks(**attachment);
-  Status detach_status = co_await (*attachment)->detach();
-  co_return status.is_ok() ? detach_status : status;
+  const VolumeInspection inspection{(*attachment)->get_volume_state().volume().volume_id(),
+                                    (*attachment)->get_id()};
+  const Status status = co_await check_data_blocks(**attachment, accepts_unreadable_blocks);
+  const Status detach_status = co_await (*attachment)->detach();
+  TWINBLOCK_CO_RETURN_IF_ERROR(status);
+  TWINBLOCK_CO_RETURN_IF_ERROR(detach_status);
+  co_return inspection;
 }
 
 }  // namespace twinblock::history

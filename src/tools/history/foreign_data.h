@@ -4,8 +4,14 @@
 
 namespace twinblock::history {
 
+struct VolumeInspection {
+  uint64_t volume_id = 0;
+  AttachmentId attachment_id{};  // For AttachOptions::inspecting_attachment_id.
+};
+
 // Fails with kAlreadyExists if the volume has data that no recorder wrote. It attaches read-only, so it
 // fences nobody. It reads every block that has data.
-Task<Status> check_no_foreign_data(ClientNode& node, std::string volume_name);
+Task<Result<VolumeInspection>> check_no_foreign_data(ClientNode& node, std::string volume_name,
+                                                     bool accepts_unreadable_blocks);
 
 }  // namespace twinblock::history

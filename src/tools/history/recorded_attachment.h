@@ -56,9 +56,9 @@ class RecordedAttachment {
   Task<Status> detach();
   // In the simulator, some reads then check the block status.
   void enable_sparse_reads(Environment& environment) { sparse_read_environment_ = &environment; }
+  uint64_t get_volume_id() const { return attachment_->get_volume_state().volume().volume_id(); }
 
  private:
-  uint64_t get_volume_id() const { return attachment_->get_volume_state().volume().volume_id(); }
   Buffer make_content(SectorRange range, const BlockValue& write_ids) const;
   Task<Status> submit_request(const Operation& request, SectorRange range, Buffer& data);
   void update_statistics(OperationKind kind, const Status& status, Duration latency);
