@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string>
 
@@ -20,6 +21,9 @@ struct DriveWrite {
 struct HardwareIds {
   uint32_t medium_id = 0;
   uint32_t host_id = 0;
+  // For an encrypted drive. A copy inherits its medium_id, but not the id of the device below the encryption.
+  std::optional<uint32_t> backing_medium_id;
+  std::string luks_uuid;  // Identifies its key. Neither a checksum nor unique among copies.
 };
 
 // A file or block device. Offsets, sizes and buffer addresses are multiples of get_alignment_bytes().

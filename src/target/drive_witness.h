@@ -15,6 +15,10 @@ namespace twinblock {
 
 struct DriveRecords;
 
+// E7. A value that `id` lacks is adopted: an earlier release has not stored it, which is no sign of a clone.
+void update_hardware_id(pb::HardwareId& id, uint32_t value, std::optional<uint32_t> backing_value,
+                        uint64_t opened_commit_sequence);
+
 // Consecutive incarnations that committed only the history share one entry, with incarnation 0, so that a
 // crash loop does not displace the incarnation that served.
 void append_start(pb::IncarnationHistory& history, uint64_t incarnation, uint64_t opened_commit_sequence);

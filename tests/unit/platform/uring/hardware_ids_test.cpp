@@ -39,6 +39,21 @@ TEST_F(HardwareIdsTest, MediumIdFollowsTheWwidAndNotTheDeviceNumber) {
   EXPECT_NE(read_device_ids(0).medium_id, read_device_ids(2).medium_id);
 }
 
+TEST_F(HardwareIdsTest, CopyOfAnEncryptedDriveDiffersOnlyInItsBackingId) {
+  for (const std::string device_minor : {"0", "1"}) {
+    const std::string directory_name = "dev/block/259:" + device_minor;
+    write_attribute(directory_name + "/dm/uuid", "CRYPT-LUKS2-0123456789abcdef0123456789abcdef-twinblock-a");
+    write_attribute(directory_name + "/slaves/nvme0n1/wwid", "eui.0" + device_minor);
+  }
+  write_attribute("dev/block/259:2/dm/uuid", "mpath-eui.02");
+  write_attribute("dev/block/259:2/slaves/sda/device/wwid", "eui.02");
+  EXPECT_EQ(read_device_ids(0).medium_id, read_device_ids(1).medium_id);
+  EXPECT_NE(read_device_ids(0).backing_medium_id, read_device_ids(1).backing_medium_id);
+  EXPECT_EQ(read_device_ids(0).luks_uuid, "01234567-89ab-cdef-0123-456789abcdef");
+  EXPECT_EQ(read_device_ids(2).backing_medium_id, std::nullopt);
+  EXPECT_EQ(read_device_ids(2).luks_uuid, "");
+}
+
 TEST_F(HardwareIdsTest, HostIdFollowsOnlyPermanentAddresses) {
   add_interface("eth0", "52:54:00:00:00:01", "0");
   const uint32_t host_id = read_device_ids().host_id;
