@@ -54,8 +54,9 @@ Task<bool> run_on_thread(LoopContext& context, std::function<void()> function, O
                          TimePoint deadline) {
   const auto waiters = std::make_shared<WaitQueue>(context.environment);
   const auto run_function = [function = std::move(function), post_queue = context.post_queue,
-                             weak_waiters = std::weak_ptr(waiters)] {
-    function();
+                             weak_waiters = std::weak_ptr(waiters)]() mutable {
+    // Its captures, such as an exclusive file descriptor, must be gone before the caller continues.
+    std::exchange(function, nullptr)();
     post_queue->post([weak_waiters] {
       if (const auto live_waiters = weak_waiters.lock()) live_waiters->notify_all();
     });
