@@ -12,6 +12,7 @@ from cluster.conftest import *  # noqa: E402, F401, F403
 from guest_image import build_guest_image  # noqa: E402
 from guest_node import GuestNode  # noqa: E402
 from harness.cluster import CRASH_PATTERN  # noqa: E402
+from storage_server import StorageServer  # noqa: E402
 
 
 def pytest_configure(config):
@@ -53,3 +54,14 @@ def start_nodes(request, image, cluster):
 @pytest.fixture
 def node(start_nodes):
     return start_nodes(1)[0]
+
+
+@pytest.fixture(scope="module")
+def server(image, tmp_path_factory):
+    """The tests of a module share one boot, so they need an xdist_group. Each calls create_cluster()."""
+    machine = StorageServer(image, tmp_path_factory.mktemp("server") / "exchange")
+    try:
+        machine.start()
+        yield machine
+    finally:
+        machine.destroy()

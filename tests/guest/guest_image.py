@@ -13,7 +13,8 @@ from pathlib import Path
 KERNEL_METAPACKAGES = {"6.1": "linux-image-amd64", "6.12": "linux-image-6.12-amd64"}
 KERNEL_MODULES = (
     "virtio_pci virtio_net virtio_console 9pnet_virtio 9p overlay crc32c_generic ext4 nvme-tcp nbd ublk_drv "
-    "ocfs2 ocfs2_stack_o2cb ocfs2_dlmfs unix_diag tcp_diag loop xfs dm-crypt xts aesni-intel"
+    "ocfs2 ocfs2_stack_o2cb ocfs2_dlmfs unix_diag tcp_diag loop xfs dm-crypt xts aesni-intel "
+    "virtio_blk"
 ).split()
 INIT_SCRIPT = Path(__file__).with_name("init")
 

@@ -256,6 +256,7 @@ class TargetInspector {
     status.set_replica_count(drive.replica_count);
     status.set_dependent_group_count(list_dependent_groups(drive).size());
     status.set_has_diverged_replicas(drive.stored->has_diverged_replicas());
+    if (drive.stored->has_luks_uuid()) status.set_luks_uuid(drive.stored->luks_uuid());
     status.set_error_message(drive.report.error_message());
     if (parse_drive_state(status.state()) == DriveState::kSlow)
       status.set_error_message(describe_eviction_cause(drive.stored->eviction_cause()));

@@ -30,7 +30,10 @@ auto retry_while_busy(Attempt attempt,
     auto result = attempt();
     if (result.get_code() != ErrorCode::kBusy || std::chrono::steady_clock::now() >= deadline) return result;
     if (is_first_attempt)
-      spdlog::info("waiting up to {} s: {}", kResourceReleaseTimeout / 1s, get_error(result));
+      spdlog::info(
+          "waiting up to {} s: {}",
+          std::chrono::ceil<std::chrono::seconds>(deadline - std::chrono::steady_clock::now()).count(),
+          get_error(result));
     std::this_thread::sleep_for(5ms);
   }
 }

@@ -3,7 +3,7 @@
 #include <filesystem>
 
 #include "io/task_scope.h"
-#include "store/block_store.h"
+#include "platform/uring/admin_environment.h"
 #include "store/medium_nonce.h"
 
 namespace twinblock {
@@ -21,7 +21,33 @@ Task<> probe_path(UringEnvironment& environment, std::string path, uint64_t expe
   if (nonce.is_ok() && *nonce == expected_nonce) alias_path = std::move(path);
 }
 
+Task<> store_identity(Drive& drive, Result<DriveIdentity>& identity) {
+  identity = co_await read_drive_identity(drive);
+}
+
+Task<> wait_for_probes(Environment& environment, const TaskScope& probes) {
+  const TimePoint deadline = environment.get_time() + kProbeTimeout;
+  while (!probes.is_empty() && environment.get_time() < deadline)
+    co_await sleep_for(environment, kProbePollInterval);
+}
+
+Task<Result<DriveIdentity>> read_identity_with_timeout(Environment& environment, Drive& drive) {
+  Result<DriveIdentity> identity = make_error(ErrorCode::kTimeout, "{} is hung", drive.get_path());
+  TaskScope probes(environment);
+  probes.spawn(store_identity(drive, identity));
+  co_await wait_for_probes(environment, probes);
+  co_return identity;
+}
+
 }  // namespace
+
+Result<DriveIdentity> probe_drive_identity(const std::string& path) {
+  const auto environment = create_admin_environment();
+  if (!environment.is_ok()) return environment.get_status();
+  const auto drive = (*environment)->open_drive(path, {.is_read_only = true});
+  if (!drive.is_ok()) return drive.get_status();
+  return run_task(**environment, read_identity_with_timeout(**environment, **drive));
+}
 
 Task<Status> check_no_listed_alias(UringEnvironment& environment, Drive& drive,
                                    std::vector<std::string> listed_paths) {
@@ -35,9 +61,7 @@ Task<Status> check_no_listed_alias(UringEnvironment& environment, Drive& drive,
     if (std::filesystem::canonical(path, error) != std::filesystem::canonical(drive.get_path(), error))
       probes.spawn(probe_path(environment, path, nonce, alias_path));
   }
-  const TimePoint deadline = environment.get_time() + kProbeTimeout;
-  while (!probes.is_empty() && environment.get_time() < deadline)
-    co_await sleep_for(environment, kProbePollInterval);
+  co_await wait_for_probes(environment, probes);
   if (alias_path.empty()) co_return Status();
   co_return make_error(ErrorCode::kBusy, "{} is a second path to {}, which the target lists in `drives`",
                        drive.get_path(), alias_path);

@@ -4,8 +4,12 @@
 #include <vector>
 
 #include "platform/uring/uring_environment.h"
+#include "store/block_store.h"
 
 namespace twinblock {
+
+// Takes no claim, and fails with kTimeout after a few seconds if the drive is hung.
+Result<DriveIdentity> probe_drive_identity(const std::string& path);
 
 // Fails with kBusy if one of `listed_paths` is another device node or file that leads to the medium of
 // `drive`. The lock of a target covers only the path that it has opened.

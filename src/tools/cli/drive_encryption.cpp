@@ -3,40 +3,66 @@
 #include <fcntl.h>
 #include <fmt/chrono.h>
 #include <libcryptsetup.h>
+#include <linux/fs.h>
+#include <sys/ioctl.h>
 #include <sys/random.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <array>
+#include <boost/algorithm/string/trim.hpp>
+#include <fstream>
 #include <memory>
 #include <nlohmann/json.hpp>
 
 #include "base/file_descriptor.h"
 #include "base/files.h"
+#include "base/ids.h"
+#include "server/process/server_process.h"
+#include "tools/cli/drive_aliases.h"
+#include "tools/cli/drive_mappings.h"
+#include "tools/cli/output.h"
 
 namespace twinblock {
 namespace {
 
-constexpr const char* kMappingDirectory = "/dev/mapper/";
-constexpr const char* kMappingPrefix = "twinblock-";
-constexpr size_t kKeyBytes = 64;  // AES-256-XTS.
+constexpr uint64_t kZeroingStepBytes = 1 << 30;  // A signal interrupts no single request.
+constexpr size_t kKeyBytes = 64;                 // AES-256-XTS.
 // The work queues of dm-crypt would add a thread switch to each request.
 constexpr uint32_t kActivationFlags =
     CRYPT_ACTIVATE_ALLOW_DISCARDS | CRYPT_ACTIVATE_NO_READ_WORKQUEUE | CRYPT_ACTIVATE_NO_WRITE_WORKQUEUE;
 
 using CryptDevice = std::unique_ptr<crypt_device, decltype(&crypt_free)>;
 
-std::string get_mapping_name(const std::string& mapped_path) {
-  return std::filesystem::path(mapped_path).filename();
+// The last error message of libcryptsetup, which would otherwise print to standard output too.
+std::string& get_library_error() {
+  static std::string message;
+  return message;
+}
+
+void store_library_error(int level, const char* message, void* /*context*/) {
+  if (level == CRYPT_LOG_ERROR) get_library_error() = boost::trim_copy(std::string(message));
 }
 
 // libcryptsetup returns a negative error number.
 Status check_result(int result, const std::string& operation) {
-  return result < 0 ? make_system_error(-result, operation) : Status();
+  const std::string message = std::exchange(get_library_error(), {});
+  if (result >= 0) return {};
+  Status status = make_system_error(-result, operation);
+  if (message.empty()) return status;
+  return make_error(status.get_code(), "{} ({})", status, escape_control_characters(message));
 }
 
 Result<CryptDevice> open_device(const std::string& path) {
+  crypt_set_log_callback(nullptr, store_library_error, nullptr);
+  // No header changes after its format. With locking, only root could read one, and a read could repair it.
+  crypt_metadata_locking(nullptr, 0);
   crypt_device* device = nullptr;
-  TWINBLOCK_RETURN_IF_ERROR(check_result(crypt_init(&device, path.c_str()), "cannot open " + path));
+  // The table of a mapping takes no path with a space, and a link can change after the header is read.
+  std::error_code error;
+  const std::string resolved_path = std::filesystem::canonical(path, error);
+  if (error) return make_system_error(error.value(), "cannot open " + path);
+  TWINBLOCK_RETURN_IF_ERROR(check_result(crypt_init(&device, resolved_path.c_str()), "cannot open " + path));
   return CryptDevice(device, crypt_free);
 }
 
@@ -48,10 +74,34 @@ Result<CryptDevice> load_header(const std::string& path) {
   return device;
 }
 
+// The udev event of the device can start a concurrent `drive unlock`.
 Status create_mapping(crypt_device& device, const std::string& mapped_path, const std::string& key) {
-  return check_result(crypt_activate_by_volume_key(&device, get_mapping_name(mapped_path).c_str(), key.data(),
-                                                   key.size(), kActivationFlags),
-                      "cannot create " + mapped_path);
+  return retry_while_busy([&] {
+    const int result = crypt_activate_by_volume_key(&device, get_mapping_name(mapped_path).c_str(),
+                                                    key.data(), key.size(), kActivationFlags);
+    const Status status = check_result(result, "cannot create " + mapped_path);
+    if (status.is_ok() || is_mapping_of(mapped_path, crypt_get_device_name(&device))) return Status();
+    return result == -EEXIST ? Status(ErrorCode::kBusy, std::string(status.get_message())) : status;
+  });
+}
+
+// With a larger sector than the device's, a power loss could garble data that was not being written. LUKS2
+// needs a size that is a multiple of the sector, which a partition may lack.
+Result<uint32_t> select_sector_bytes(const std::string& device_path, uint32_t physical_sector_bytes) {
+  const Result<FileDescriptor> file = claim_device(device_path, O_RDONLY);
+  if (!file.is_ok()) return file.get_status();
+  return lseek(file->get(), 0, SEEK_END) % physical_sector_bytes == 0 ? physical_sector_bytes
+                                                                      : uint32_t{kSectorSize};
+}
+
+// A closed mapping that still works is kept, because the link of its UUID can also lead to a copy.
+Result<bool> remove_stale_mapping(const std::string& mapped_path, const std::string& device_path) {
+  if (!is_existing_path(device_path) || is_mapping_of(mapped_path, device_path) ||
+      probe_drive_identity(mapped_path).is_ok())
+    return false;
+  const Status status = remove_mapping(mapped_path, MappingRemoval::kImmediate);
+  if (status.is_ok()) return true;
+  return make_error(status.get_code(), "its device has failed and returned; restart the target: {}", status);
 }
 
 // In place, because a rename or an unlink would leave the old block intact.
@@ -65,9 +115,35 @@ Status overwrite_key_file(const std::filesystem::path& path) {
 
 }  // namespace
 
-std::string get_mapped_path(const std::string& device_path) {
-  return fmt::format("{}{}{}", kMappingDirectory, kMappingPrefix,
-                     std::filesystem::path(device_path).filename().string());
+std::optional<LuksHeader> read_luks_header(const std::string& device_path) {
+  const Result<CryptDevice> device = load_header(device_path);
+  if (!device.is_ok()) return std::nullopt;
+  LuksHeader header{.uuid = crypt_get_uuid(device->get()),
+                    .payload_offset_bytes = crypt_get_data_offset(device->get()) * kSectorSize,
+                    .sector_bytes = static_cast<uint32_t>(crypt_get_sector_size(device->get()))};
+  for (int slot = 0; slot < crypt_keyslot_max(CRYPT_LUKS2); ++slot)
+    header.has_key_slots |= crypt_keyslot_status(device->get(), slot) != CRYPT_SLOT_INACTIVE;
+  return header;
+}
+
+Status zero_device(const std::string& device_path) {
+  const Result<FileDescriptor> file = claim_device(device_path, O_RDWR);
+  if (!file.is_ok()) return file.get_status();
+  uint64_t size_bytes = 0;
+  const auto make_zeroing_error = [&] { return make_system_error(errno, "cannot zero " + device_path); };
+  if (ioctl(file->get(), BLKGETSIZE64, &size_bytes) != 0) return make_zeroing_error();
+  // This succeeds only if the device zeroes the range by itself.
+  if (fallocate(file->get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 0, static_cast<off_t>(size_bytes)) !=
+      0) {
+    fmt::print(stderr, "writing {} MiB of zeros to {}, so that no unencrypted data remains\n",
+               size_bytes >> 20, device_path);
+    for (uint64_t offset_bytes = 0; offset_bytes < size_bytes; offset_bytes += kZeroingStepBytes) {
+      const std::array range{offset_bytes, std::min(kZeroingStepBytes, size_bytes - offset_bytes)};
+      if (ioctl(file->get(), BLKZEROOUT, range.data()) != 0) return make_zeroing_error();
+      ioctl(file->get(), BLKDISCARD, range.data());  // Only returns the space.
+    }
+  }
+  return fsync(file->get()) == 0 ? Status() : make_zeroing_error();
 }
 
 DriveKeys::DriveKeys(const TargetConfig& config)
@@ -79,29 +155,56 @@ std::filesystem::path DriveKeys::get_key_directory(const std::string& mapped_pat
 
 bool DriveKeys::has_key(const std::string& mapped_path) const {
   const std::string name = get_mapping_name(mapped_path);
-  return name.starts_with(kMappingPrefix) && mapped_path == kMappingDirectory + name &&
+  return name.starts_with(kMappingPrefix) && mapped_path == std::string(kMappingDirectory) + name &&
          is_existing_path(get_key_directory(mapped_path));
 }
 
-std::optional<std::string> DriveKeys::find_mapped_path(const std::string& device_path) const {
-  if (!is_existing_path(directory_)) return std::nullopt;
-  const Result<CryptDevice> device = load_header(device_path);
-  if (!device.is_ok()) return std::nullopt;
+Result<std::string> DriveKeys::read_key(const std::string& mapped_path) const {
+  return read_small_file(get_key_directory(mapped_path) / "key");
+}
+
+Result<std::string> DriveKeys::read_luks_uuid(const std::string& mapped_path) const {
+  return read_small_file(get_key_directory(mapped_path) / "uuid");
+}
+
+std::optional<std::string> DriveKeys::find_mapped_path(const std::string& luks_uuid) const {
   std::error_code error;
   for (const auto& entry : std::filesystem::directory_iterator(directory_, error)) {
-    const Result<std::string> uuid = read_small_file(entry.path() / "uuid");
-    if (uuid.is_ok() && *uuid == crypt_get_uuid(device->get()))
-      return kMappingDirectory + entry.path().filename().string();
+    std::string mapped_path = std::string(kMappingDirectory) + entry.path().filename().string();
+    const Result<std::string> uuid = read_luks_uuid(mapped_path);
+    if (uuid.is_ok() && *uuid == luks_uuid && has_key(mapped_path)) return mapped_path;
   }
   return std::nullopt;
 }
 
-Status DriveKeys::check_can_encrypt(const std::string& device_path) const {
-  const std::string mapped_path = get_mapped_path(device_path);
+bool DriveKeys::has_destroyed_key(const std::string& luks_uuid) const {
+  std::ifstream log(directory_ / "audit.log");
+  for (std::string line; std::getline(log, line);) {
+    const auto entry = nlohmann::json::parse(line, nullptr, false);
+    if (entry.contains("luks_uuid") && entry["luks_uuid"] == luks_uuid) return true;
+  }
+  return false;
+}
+
+bool DriveKeys::is_name_used(const std::string& mapped_path) const {
+  return has_key(mapped_path) || is_existing_path(mapped_path);
+}
+
+std::string DriveKeys::select_mapped_path(const std::string& device_path) const {
+  const std::optional<LuksHeader> header = read_luks_header(device_path);
+  const std::optional<std::string> own_path = header ? find_mapped_path(header->uuid) : std::nullopt;
+  // If the mapping is on another device, this one is a copy or a second path.
+  if (own_path && (!is_existing_path(*own_path) || is_mapping_of(*own_path, device_path))) return *own_path;
+  int ordinal = 1;
+  while (is_name_used(make_mapped_path(device_path, ordinal))) ++ordinal;
+  return make_mapped_path(device_path, ordinal);
+}
+
+Status DriveKeys::check_can_encrypt(const std::string& device_path, const std::string& mapped_path) const {
   if (std::error_code error; !std::filesystem::is_block_file(device_path, error))
     return make_error(ErrorCode::kInvalidArgument, "--encrypt needs a block device, which {} is not",
                       device_path);
-  if (has_key(mapped_path) || is_existing_path(mapped_path)) {
+  if (is_name_used(mapped_path)) {
     return make_error(ErrorCode::kBusy,
                       "{0} or its key {1} exists; format {0} without --encrypt, or remove that drive first",
                       mapped_path, get_key_directory(mapped_path).string());
@@ -109,8 +212,10 @@ Status DriveKeys::check_can_encrypt(const std::string& device_path) const {
   return create_private_directory(directory_);
 }
 
-Status DriveKeys::encrypt_device(const std::string& device_path, uint32_t sector_bytes) const {
-  const std::string mapped_path = get_mapped_path(device_path);
+Status DriveKeys::encrypt_device(const std::string& device_path, const std::string& mapped_path,
+                                 uint32_t physical_sector_bytes) const {
+  const Result<uint32_t> sector_bytes = select_sector_bytes(device_path, physical_sector_bytes);
+  if (!sector_bytes.is_ok()) return sector_bytes.get_status();
   const std::filesystem::path directory = get_key_directory(mapped_path);
   std::string key(kKeyBytes, '\0');
   if (getrandom(key.data(), key.size(), 0) != std::ssize(key)) return make_system_error(errno, "getrandom");
@@ -119,8 +224,7 @@ Status DriveKeys::encrypt_device(const std::string& device_path, uint32_t sector
   // This fails if the directory exists, so no key is ever replaced.
   if (mkdir(directory.c_str(), 0700) != 0)
     return make_system_error(errno, "cannot create " + directory.string());
-  // With a larger sector than the device's, a power loss could garble data that was not being written.
-  crypt_params_luks2 parameters{.sector_size = sector_bytes};
+  crypt_params_luks2 parameters{.sector_size = *sector_bytes};
   Status status = check_result(crypt_format(device->get(), CRYPT_LUKS2, "aes", "xts-plain64", nullptr,
                                             key.data(), key.size(), &parameters),
                                "cannot write a LUKS2 header to " + device_path);
@@ -134,28 +238,25 @@ Status DriveKeys::encrypt_device(const std::string& device_path, uint32_t sector
 }
 
 Status DriveKeys::unlock_drive(const std::string& mapped_path) const {
-  if (!mapped_path.starts_with(fmt::format("{}{}", kMappingDirectory, kMappingPrefix)) ||
-      is_existing_path(mapped_path))
-    return {};
-  const Result<std::string> uuid = read_small_file(get_key_directory(mapped_path) / "uuid");
-  if (!uuid.is_ok()) return uuid.get_status();
-  const Result<std::string> key = read_small_file(get_key_directory(mapped_path) / "key");
+  const bool has_mapping = is_existing_path(mapped_path);
+  const Result<std::string> uuid = read_luks_uuid(mapped_path);
+  if (!uuid.is_ok()) return has_mapping ? Status() : uuid.get_status();
+  const Result<std::string> key = read_key(mapped_path);
   if (!key.is_ok()) return key.get_status();
   // A search of all devices would wait for one that is hung.
-  const Result<CryptDevice> device = load_header("/dev/disk/by-uuid/" + *uuid);
+  const std::string device_path = "/dev/disk/by-uuid/" + *uuid;
+  if (has_mapping) {
+    const Result<bool> is_removed = remove_stale_mapping(mapped_path, device_path);
+    if (!is_removed.is_ok() || !*is_removed) return is_removed.get_status();
+  }
+  const Result<CryptDevice> device = load_header(device_path);
   return device.is_ok() ? create_mapping(**device, mapped_path, *key) : device.get_status();
 }
 
 Status DriveKeys::destroy_key(const std::string& mapped_path, const std::string& reason) const {
   TWINBLOCK_CHECK(has_key(mapped_path));
   const std::filesystem::path directory = get_key_directory(mapped_path);
-  const Result<std::string> uuid = read_small_file(directory / "uuid");
-  // A target can keep a failed drive open, and the kernel then removes the mapping at its close.
-  if (is_existing_path(mapped_path)) {
-    TWINBLOCK_RETURN_IF_ERROR(check_result(
-        crypt_deactivate_by_name(nullptr, get_mapping_name(mapped_path).c_str(), CRYPT_DEACTIVATE_DEFERRED),
-        "cannot remove " + mapped_path));
-  }
+  const Result<std::string> uuid = read_luks_uuid(mapped_path);
   TWINBLOCK_RETURN_IF_ERROR(overwrite_key_file(directory / "key"));
   const nlohmann::ordered_json entry = {{"time", fmt::format("{:%FT%TZ}", fmt::gmtime(std::time(nullptr)))},
                                         {"event", "key_destroyed"},
@@ -164,6 +265,9 @@ Status DriveKeys::destroy_key(const std::string& mapped_path, const std::string&
                                         {"reason", reason}};
   TWINBLOCK_RETURN_IF_ERROR(append_to_file(
       directory_ / "audit.log", entry.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + "\n"));
+  // The IO of a hung drive keeps its mapping open.
+  if (is_existing_path(mapped_path) && !remove_mapping(mapped_path, MappingRemoval::kImmediate).is_ok())
+    TWINBLOCK_RETURN_IF_ERROR(remove_mapping(mapped_path, MappingRemoval::kAtLastClose));
   std::error_code error;
   std::filesystem::remove_all(directory, error);
   return error ? make_system_error(error.value(), "cannot remove " + directory.string())

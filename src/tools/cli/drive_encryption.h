@@ -1,6 +1,7 @@
 // An encrypted drive is a LUKS2 device without key slots, so nothing on it can recover its key. The target
 // lists its mapping, /dev/mapper/twinblock-NAME, and treats that as any other block device. The key and the
-// UUID of the LUKS2 header are in keys/twinblock-NAME beside the target's credential.
+// UUID of the LUKS2 header are in keys/twinblock-NAME beside the target's credential. That UUID identifies
+// the key and its drive. The name does not: devices are renumbered, and every server can have the same names.
 #pragma once
 
 #include <filesystem>
@@ -10,29 +11,47 @@
 
 namespace twinblock {
 
-std::string get_mapped_path(const std::string& device_path);
+struct LuksHeader {
+  std::string uuid;
+  uint64_t payload_offset_bytes = 0;
+  uint32_t sector_bytes = 0;
+  bool has_key_slots = false;
+};
+
+// Returns nothing if `device_path` has no readable LUKS2 header. Writes nothing.
+std::optional<LuksHeader> read_luks_header(const std::string& device_path);
 
 class DriveKeys {
  public:
   explicit DriveKeys(const TargetConfig& config);
 
   bool has_key(const std::string& mapped_path) const;
-  // The mapping of `device_path`, if that has a LUKS2 header whose key is here.
-  std::optional<std::string> find_mapped_path(const std::string& device_path) const;
+  Result<std::string> read_key(const std::string& mapped_path) const;
+  Result<std::string> read_luks_uuid(const std::string& mapped_path) const;
+  // The mapping whose key has this UUID, if that key is here.
+  std::optional<std::string> find_mapped_path(const std::string& luks_uuid) const;
+  bool has_destroyed_key(const std::string& luks_uuid) const;
 
-  // Fails unless `device_path` is a block device, and neither its mapping nor a key for that exists.
-  Status check_can_encrypt(const std::string& device_path) const;
+  // The mapping of `device_path` if its key is here, and otherwise one that neither exists nor has a key.
+  std::string select_mapped_path(const std::string& device_path) const;
+  // Fails unless `device_path` is a block device, and neither `mapped_path` nor a key for that exists.
+  Status check_can_encrypt(const std::string& device_path, const std::string& mapped_path) const;
   // Stores a new key durably, overwrites the start of the device with a header, and creates the mapping.
-  Status encrypt_device(const std::string& device_path, uint32_t sector_bytes) const;
-  // Creates the mapping, unless it exists.
+  Status encrypt_device(const std::string& device_path, const std::string& mapped_path,
+                        uint32_t physical_sector_bytes) const;
+  // Creates the mapping, or replaces one whose device has returned under another device number.
   Status unlock_drive(const std::string& mapped_path) const;
-  // Removes the mapping, destroys the key, and records that with `reason` in keys/audit.log.
+  // Destroys the key, records that with `reason` in keys/audit.log, and removes the mapping.
   Status destroy_key(const std::string& mapped_path, const std::string& reason) const;
 
  private:
   std::filesystem::path get_key_directory(const std::string& mapped_path) const;
+  bool is_name_used(const std::string& mapped_path) const;
 
   std::filesystem::path directory_;
 };
+
+// Overwrites the whole block device with zeros. A discard may leave its content readable.
+Status zero_device(const std::string& device_path);
 
 }  // namespace twinblock

@@ -63,4 +63,10 @@ Status check_drive_history(UringEnvironment& environment, Drive& drive, const st
   return session.send_request(request).get_status();
 }
 
+Status check_metadata_complete(AdminSession& session) {
+  pb::AdminRequest request;
+  request.mutable_check_drive_content();
+  return session.send_request(request).get_status();
+}
+
 }  // namespace twinblock

@@ -1,10 +1,14 @@
 #include "tools/cli/drive_key_commands.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 
 #include "base/quoted_text.h"
 #include "protocol/status_outage.h"
+#include "tools/cli/drive_aliases.h"
 #include "tools/cli/drive_encryption.h"
+#include "tools/cli/drive_history.h"
+#include "tools/cli/drive_mappings.h"
 #include "tools/cli/maintenance.h"
 
 namespace twinblock {
@@ -19,8 +23,27 @@ struct KeyOptions {
 
 Status check_key_is_unlisted(const TargetConfig& config, const std::string& mapped_path) {
   for (const std::string& path : config.drive_paths) {
-    if (std::error_code error; path == mapped_path || std::filesystem::equivalent(path, mapped_path, error))
+    if (resolve_mapped_path(path) == mapped_path)
       return make_error(ErrorCode::kBusy, "the configuration lists {} in `drives`", path);
+  }
+  return {};
+}
+
+// Without a reported UUID, a drive of any target may be on this server, and only its path is known.
+Status check_key_unused(const pb::ClusterStatus& status, const std::string& mapped_path,
+                        const Result<std::string>& luks_uuid) {
+  for (const pb::TargetStatus& target : status.targets()) {
+    for (const pb::DriveStatus& drive : target.drives()) {
+      if (drive.has_luks_uuid() && luks_uuid.is_ok()) {
+        if (drive.luks_uuid() != *luks_uuid) continue;
+        return make_error(ErrorCode::kBusy, "the drive at {} of target {} uses this key",
+                          quote_text(drive.path()), target.id());
+      }
+      if (drive.path().empty() || resolve_mapped_path(drive.path()) == mapped_path) {
+        return make_error(ErrorCode::kBusy, "the drive at {} of target {} may use this key",
+                          quote_text(drive.path()), target.id());
+      }
+    }
   }
   return {};
 }
@@ -36,8 +59,25 @@ Status check_cluster_lacks_drive(AdminSession& session, const TargetConfig& conf
             "the cluster is unavailable or has unknown volumes, so its metadata may be outdated"};
   const Result<pb::TargetStatus> target = get_target_status(*status, config.cluster.credential.identity.name);
   if (!target.is_ok()) return target.get_status();
-  if (std::ranges::count(target->drives(), mapped_path, &pb::DriveStatus::path) == 0) return {};
-  return make_error(ErrorCode::kBusy, "the cluster has a drive at {}", mapped_path);
+  TWINBLOCK_RETURN_IF_ERROR(
+      check_key_unused(*status, mapped_path, DriveKeys(config).read_luks_uuid(mapped_path)));
+  return check_metadata_complete(session);
+}
+
+std::optional<std::string> find_key_of_drive(const DriveKeys& keys, const pb::DriveStatus& drive) {
+  if (drive.has_luks_uuid())
+    return drive.luks_uuid().empty() ? std::nullopt : keys.find_mapped_path(drive.luks_uuid());
+  const std::optional<std::string> mapped_path = resolve_mapped_path(drive.path());
+  return mapped_path && keys.has_key(*mapped_path) ? mapped_path : std::nullopt;
+}
+
+// A drive that is formatted through the mapping keeps the key, and need not be in this cluster.
+Status check_not_reformatted(const pb::DriveStatus& drive, const std::string& mapped_path) {
+  const std::optional<DriveState> state = parse_drive_state(drive.state());
+  if (state == DriveState::kHung) return {};  // Its target has had the mapping open until now.
+  const Result<DriveIdentity> identity = probe_drive_identity(mapped_path);
+  if (!identity.is_ok() || identity->drive_uuid == drive.uuid()) return {};
+  return make_error(ErrorCode::kBusy, "it has been formatted as drive {}", quote_text(identity->drive_uuid));
 }
 
 Status destroy_unused_key(const KeyOptions& options, const GlobalOptions& global) {
@@ -51,6 +91,9 @@ Status destroy_unused_key(const KeyOptions& options, const GlobalOptions& global
   if (!options.is_confirmed)
     TWINBLOCK_RETURN_IF_ERROR(confirm_on_terminal(fmt::format("Make all data of {} unreadable?", path)));
   TWINBLOCK_RETURN_IF_ERROR(check_key_is_unlisted(*config, path));
+  // Targets can share the directory of keys.
+  if (const Status claim = claim_device(path, O_RDONLY).get_status(); claim.get_code() == ErrorCode::kBusy)
+    return claim;
   if (!options.skips_last_copy_check) {
     const auto session = AdminSession::open(global.cluster_path);
     const Status status =
@@ -69,7 +112,9 @@ Status unlock_drives(const KeyOptions& options, const GlobalOptions& global) {
   if (!config.is_ok()) return config.get_status();
   int failure_count = 0;
   for (const std::string& path : config->drive_paths) {
-    if (const Status status = DriveKeys(*config).unlock_drive(path); !status.is_ok()) {
+    const std::optional<std::string> mapped_path = resolve_mapped_path(path);
+    if (!mapped_path) continue;
+    if (const Status status = DriveKeys(*config).unlock_drive(*mapped_path); !status.is_ok()) {
       fmt::print(stderr, "cannot unlock {}: {}\n", path, status);
       ++failure_count;
     }
@@ -105,20 +150,22 @@ const CommandRegistration kRegistration([](CommandLine& command_line) {
 Status destroy_key_of_removed_drive(AdminSession& session, const TargetConfig& config,
                                     const pb::DriveStatus& drive, bool is_assumed_lost) {
   const DriveKeys keys(config);
-  if (!keys.has_key(drive.path())) return {};
-  Status status = check_key_is_unlisted(config, drive.path());
-  if (status.is_ok()) status = check_cluster_lacks_drive(session, config, drive.path());
+  const std::optional<std::string> mapped_path = find_key_of_drive(keys, drive);
+  if (!mapped_path) return {};
+  Status status = check_key_is_unlisted(config, *mapped_path);
+  if (status.is_ok()) status = check_cluster_lacks_drive(session, config, *mapped_path);
+  if (status.is_ok()) status = check_not_reformatted(drive, *mapped_path);
   if (drive.has_diverged_replicas()) status = {ErrorCode::kBusy, "the drive has diverged replicas"};
   if (is_assumed_lost) status = {ErrorCode::kBusy, "the drive was only assumed lost"};
   if (!status.is_ok()) {
-    fmt::print(stderr, "keeping the key of {}: {}; `twinblock drive destroy-key` destroys it\n", drive.path(),
+    fmt::print(stderr, "keeping the key of {}: {}; `twinblock drive destroy-key` destroys it\n", *mapped_path,
                status);
     return {};
   }
   TWINBLOCK_RETURN_IF_ERROR(keys.destroy_key(
-      drive.path(),
+      *mapped_path,
       fmt::format("{} has removed drive {}", session.get_config().credential.identity.name, drive.uuid())));
-  fmt::print(stderr, "destroyed the key of {}\n", drive.path());
+  fmt::print(stderr, "destroyed the key of {}\n", *mapped_path);
   return {};
 }
 

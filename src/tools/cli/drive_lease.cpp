@@ -8,8 +8,45 @@
 #include "store/medium_nonce.h"
 #include "target/lease_holder.h"
 #include "target/leased_drive.h"
+#include "tools/cli/drive_aliases.h"
+#include "tools/cli/drive_payload.h"
 
 namespace twinblock {
+namespace {
+
+// Null unless this server has a key with which the superblock is readable.
+std::unique_ptr<Drive> decrypt_payload(UringEnvironment& environment, Drive& device, const LuksHeader& header,
+                                       const DriveKeys& keys) {
+  const std::optional<std::string> mapped_path = keys.find_mapped_path(header.uuid);
+  if (!mapped_path) return nullptr;
+  const Result<std::string> key = keys.read_key(*mapped_path);
+  if (!key.is_ok()) return nullptr;
+  std::unique_ptr<Drive> payload = create_payload_view(device, header, *key);
+  return run_task(environment, read_drive_identity(*payload)).is_ok() ? std::move(payload) : nullptr;
+}
+
+// An owner overwrites any takeover request, also one that it decrypts to random bytes.
+Status check_no_running_owner(UringEnvironment& environment, Drive& ciphertext) {
+  TWINBLOCK_RETURN_IF_ERROR(run_task(
+      environment, write_nonce(ciphertext, NonceSlot::kTakeoverRequest, environment.get_random()() | 1)));
+  return run_task(environment, check_no_lease(environment, ciphertext));
+}
+
+// With another nonce, a holder that was only paused fails the drive when it continues.
+Status write_release(UringEnvironment& environment, Drive& drive) {
+  const uint64_t nonce = environment.get_random()() | 1;
+  return run_task(environment, write_nonce(drive, NonceSlot::kTarget, nonce, kReleasedLeaseLabel));
+}
+
+Status release_readable_lease(UringEnvironment& environment, Drive& drive) {
+  DirectoryLocks no_locks;
+  // Any other content is not written.
+  if (!run_task(environment, read_lease_holder(drive, no_locks, ""))) return {};
+  TWINBLOCK_RETURN_IF_ERROR(run_task(environment, check_no_lease(environment, drive)));
+  return write_release(environment, drive);
+}
+
+}  // namespace
 
 Status check_lease_ended(UringEnvironment& environment, Drive& drive, const TargetConfig& config) {
   DirectoryLocks host_locks;
@@ -26,18 +63,45 @@ Status check_lease_ended(UringEnvironment& environment, Drive& drive, const Targ
   return run_task(environment, check_no_lease(environment, drive));
 }
 
+Status check_encrypted_lease_ended(UringEnvironment& environment, Drive& device, const LuksHeader& header,
+                                   const TargetConfig& config) {
+  const DriveKeys keys(config);
+  if (const std::unique_ptr<Drive> payload = decrypt_payload(environment, device, header, keys)) {
+    TWINBLOCK_RETURN_IF_ERROR(
+        run_task(environment, check_no_listed_alias(environment, *payload, config.drive_paths)));
+    return check_lease_ended(environment, *payload, config);
+  }
+  if (header.has_key_slots) return {};  // `--encrypt` has not written this header.
+  const std::unique_ptr<Drive> ciphertext = create_payload_view(device, header, {});
+  const Result<LabeledNonce> lease =
+      run_task(environment, read_labeled_nonce(*ciphertext, NonceSlot::kTarget));
+  if (lease.get_code() == ErrorCode::kOutOfRange) return {};  // It has no payload.
+  if (!(lease.is_ok() && lease->label == kReleasedLeaseLabel) && !keys.has_destroyed_key(header.uuid)) {
+    return make_error(ErrorCode::kBusy,
+                      "{0} is an encrypted drive whose lease this server cannot decrypt, so a target may "
+                      "still use it through another path; stop that target. If no target uses it, run "
+                      "`twinblock drive release-lease {0}`",
+                      device.get_path());
+  }
+  return check_no_running_owner(environment, *ciphertext);
+}
+
 Status release_drive_lease(const TargetConfig& config, const std::string& path) {
   const auto environment = create_admin_environment();
   if (!environment.is_ok()) return environment.get_status();
   const auto drive = (*environment)->open_drive(path, {.is_buffered = config.is_buffered});
   if (!drive.is_ok()) return drive.get_status();
-  DirectoryLocks no_locks;
-  // Any other content is not written.
-  if (!run_task(**environment, read_lease_holder(**drive, no_locks, ""))) return {};
-  TWINBLOCK_RETURN_IF_ERROR(run_task(**environment, check_no_lease(**environment, **drive)));
-  // With another nonce, a holder that was only paused fails the drive when it continues.
-  const uint64_t nonce = (*environment)->get_random()() | 1;
-  return run_task(**environment, write_nonce(**drive, NonceSlot::kTarget, nonce, kReleasedLeaseLabel));
+  const std::optional<LuksHeader> header =
+      run_task(**environment, read_drive_identity(**drive)).is_ok() ? std::nullopt : read_luks_header(path);
+  if (!header) return release_readable_lease(**environment, **drive);
+  if (const std::unique_ptr<Drive> payload =
+          decrypt_payload(**environment, **drive, *header, DriveKeys(config)))
+    return release_readable_lease(**environment, *payload);
+  if (header->has_key_slots) return {};
+  // The release is not encrypted, and the next owner overwrites it with its lease.
+  const std::unique_ptr<Drive> ciphertext = create_payload_view(**drive, *header, {});
+  TWINBLOCK_RETURN_IF_ERROR(check_no_running_owner(**environment, *ciphertext));
+  return write_release(**environment, *ciphertext);
 }
 
 }  // namespace twinblock

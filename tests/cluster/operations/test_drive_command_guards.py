@@ -1,0 +1,51 @@
+"""The drive commands after misread superblocks, and after an interruption."""
+
+import os
+
+from harness.machine import wait_until
+from harness.media import attach_loop_device
+from maintenance_support import format_drive, get_config_path, start_with_one_group
+from metadata_support import kill_simultaneously, start_processes, wait_for_running_targets
+from operations_support import assert_refused
+from recovery_support import erase_metadata
+
+
+def zero_superblocks(path):
+    with open(path, "r+b") as drive:
+        os.pwrite(drive.fileno(), bytes(8192), 0)
+
+
+def test_unreadable_drive_is_not_formatted_while_the_metadata_may_lack_volumes(start_cluster):
+    cluster, mirror_ids = start_with_one_group(start_cluster)
+    remaining_ids = sorted(set(cluster.list_process_ids("target")) - set(mirror_ids))
+    kill_simultaneously(cluster, "manager-1", *mirror_ids)
+    erase_metadata(cluster)
+    start_processes(cluster, "manager-1")
+    wait_for_running_targets(cluster, len(remaining_ids))
+    cluster.run("cluster", "recover-metadata", allow_missing_targets=True)
+    wait_for_running_targets(cluster, len(remaining_ids))
+    cluster.create_volume("other", "4M")
+    cluster.wait_until_healthy()
+    zero_superblocks(cluster.get_drive_path(mirror_ids[0]))
+    assert_refused(format_drive(cluster, mirror_ids[0]), "the metadata may lack volumes")
+    cluster.run("cluster", "confirm-metadata")
+    wait_until(lambda: format_drive(cluster, mirror_ids[0]).returncode == 0, "the format")
+
+
+def test_format_respects_the_lease_of_a_drive_whose_superblocks_read_as_zeros(start_cluster):
+    cluster = start_cluster(targets=2, drive_size="256M")
+    zero_superblocks(cluster.get_drive_path("target-1"))
+    options = {"config": get_config_path(cluster, "target-2"), "force": True, "skip_last_copy_check": True}
+    with attach_loop_device(cluster.get_drive_path("target-1")) as device_path:
+        result = cluster.run("drive", "format", device_path, check=False, **options)
+    assert_refused(result, "has the lease of target")
+
+
+def test_repeated_removal_reloads_the_target(start_cluster):
+    cluster = start_cluster(targets=3, drives=2, drive_size="64M")
+    cluster.create_volume("data", "8M")
+    drive = ("target-1", cluster.get_drive_path("target-1", 2))
+    cluster.run("drive", "drain", *drive)
+    assert_refused(cluster.run("drive", "remove", *drive, reload_exec="false", check=False), "failed")
+    cluster.run("drive", "remove", *drive, reload_exec=f"kill -HUP {cluster.get_pid('target-1')}")
+    assert len(cluster.get_target_status("target-1")["drives"]) == 1
