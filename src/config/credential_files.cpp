@@ -2,8 +2,10 @@
 
 #include <fmt/chrono.h>
 #include <openssl/x509.h>
+#include <spdlog/spdlog.h>
 
 #include <fstream>
+#include <sstream>
 
 #include "base/files.h"
 #include "config/local_cluster.h"
@@ -15,7 +17,10 @@ namespace {
 constexpr const char* kIssuedListFileName = "issued-credentials.txt";
 
 Status append_line(const std::string& path, const std::string& line) {
-  TWINBLOCK_RETURN_IF_ERROR(append_to_file(path, line + '\n'));
+  // After an interrupted append, the digits of its serial number would become a part of the next one.
+  std::ifstream file(path);
+  const bool is_terminated = !file.seekg(-1, std::ios::end) || file.get() == '\n';
+  TWINBLOCK_RETURN_IF_ERROR(append_to_file(path, (is_terminated ? "" : "\n") + line + '\n'));
   return sync_parent_directory(path);
 }
 
@@ -50,10 +55,24 @@ Result<std::vector<IssuedCredential>> list_issued_credentials(
   std::ifstream list(path);
   if (!list) return make_system_error(errno, "cannot open " + path);
   std::vector<IssuedCredential> credentials;
-  for (IssuedCredential entry; list >> entry.serial >> entry.principal >> entry.expiry_date;)
+  std::string line;
+  for (size_t line_number = 1; std::getline(list, line); ++line_number) {
+    std::istringstream words(line);
+    if ((words >> std::ws).eof()) continue;
+    IssuedCredential entry;
+    if (!(words >> entry.serial))
+      return make_error(ErrorCode::kInvalidArgument, "{}:{}: the line must begin with a serial number", path,
+                        line_number);
+    if (!(words >> entry.principal >> entry.expiry_date)) {
+      spdlog::warn("{}:{}: ignoring the incomplete line of an interrupted `credential issue`", path,
+                   line_number);
+      continue;
+    }
+    if (!(words >> std::ws).eof())
+      return make_error(ErrorCode::kInvalidArgument, "{}:{}: malformed line", path, line_number);
     credentials.push_back(entry);
-  if (!list.eof())
-    return make_error(ErrorCode::kInvalidArgument, "{}:{}: malformed line", path, credentials.size() + 1);
+  }
+  if (list.bad()) return make_system_error(errno, "cannot read " + path);
   return credentials;
 }
 

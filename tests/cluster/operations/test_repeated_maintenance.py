@@ -33,7 +33,6 @@ def add_etcd_learner(cluster, member_id, peer_url):
     return cluster.run("cluster", "replace-etcd-member", member_id, check=False, **options)
 
 
-@known_issue("a truncated line of issued-credentials.txt corrupts the serial number of the next credential")
 def test_credential_that_is_issued_after_a_short_write_is_revoked_by_name(start_cluster):
     cluster = start_cluster(targets=2)
     # As on a full disk, only 2 bytes of the next line are written.
@@ -50,8 +49,7 @@ def test_credential_that_is_issued_after_a_short_write_is_revoked_by_name(start_
     cluster.run("volume", "list", cluster=config_path)
 
     cluster.run("credential", "revoke", "administrator:alice", yes=True)
-    with expect_defect():
-        assert cluster.run("volume", "list", cluster=config_path, check=False).returncode == 1
+    assert cluster.run("volume", "list", cluster=config_path, check=False).returncode == 1
 
 
 @known_issue("--exec fails for a target that is down, and that failure cancels its planned stop")
