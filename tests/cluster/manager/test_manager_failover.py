@@ -43,8 +43,8 @@ def list_epochs(cluster):
     return [group["epoch"] for group in cluster.show_volume("data")["groups"]]
 
 
-def list_attached_nodes(cluster):
-    return sorted(attachment["node"] for attachment in cluster.show_volume("data")["attachments"])
+def list_attached_nodes(cluster, volume_name="data"):
+    return sorted(attachment["node"] for attachment in cluster.show_volume(volume_name)["attachments"])
 
 
 def start_load(cluster):
@@ -148,13 +148,14 @@ def test_io_continues_and_nobody_is_fenced_after_a_minute_without_managers(start
     history = History(cluster, cluster.create_volume("data"))
     recorder = history.start_recorder("node", nodes=3, rate=200)
     # No target hears from this node, so only its session with the new leader can prove it alive.
-    idle_server = cluster.serve("data", node="idle", mode="shared")
+    idle_server = cluster.serve(cluster.create_volume("unused"), node="idle", mode="shared")
     epochs = list_epochs(cluster)
     cluster.kill(*cluster.list_process_ids("manager"))
     time.sleep(60)
     cluster.start()
     time.sleep(12)
-    assert list_attached_nodes(cluster) == ["idle", "node-1", "node-2", "node-3"]
+    assert list_attached_nodes(cluster) == ["node-1", "node-2", "node-3"]
+    assert list_attached_nodes(cluster, "unused") == ["idle"]
     assert list_epochs(cluster) == epochs
     assert idle_server.terminate() == 0
     recorder.stop_without_errors(1)
