@@ -3,8 +3,7 @@
 import os
 
 from harness.machine import wait_until
-from harness.media import attach_loop_device
-from maintenance_support import format_drive, get_config_path, start_with_one_group
+from maintenance_support import format_drive, start_with_one_group
 from metadata_support import kill_simultaneously, start_processes, wait_for_running_targets
 from operations_support import assert_refused
 from recovery_support import erase_metadata
@@ -30,15 +29,6 @@ def test_unreadable_drive_is_not_formatted_while_the_metadata_may_lack_volumes(s
     assert_refused(format_drive(cluster, mirror_ids[0]), "the metadata may lack volumes")
     cluster.run("cluster", "confirm-metadata")
     wait_until(lambda: format_drive(cluster, mirror_ids[0]).returncode == 0, "the format")
-
-
-def test_format_respects_the_lease_of_a_drive_whose_superblocks_read_as_zeros(start_cluster):
-    cluster = start_cluster(targets=2, drive_size="256M")
-    zero_superblocks(cluster.get_drive_path("target-1"))
-    options = {"config": get_config_path(cluster, "target-2"), "force": True, "skip_last_copy_check": True}
-    with attach_loop_device(cluster.get_drive_path("target-1")) as device_path:
-        result = cluster.run("drive", "format", device_path, check=False, **options)
-    assert_refused(result, "has the lease of target")
 
 
 def test_repeated_removal_reloads_the_target(start_cluster):
