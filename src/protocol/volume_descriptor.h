@@ -1,5 +1,7 @@
 #pragma once
 
+#include <utility>
+
 #include "base/checksum.h"
 #include "protocol/target_control.pb.h"
 
@@ -9,6 +11,18 @@ namespace twinblock {
 inline uint32_t compute_descriptor_checksum(const pb::VolumeState& state) {
   return compute_crc32c(to_bytes(state.reservation().SerializeAsString()),
                         compute_crc32c(to_bytes(state.volume().SerializeAsString())));
+}
+
+// M5. Orders the descriptors of a volume. Any state version at which the content was current can stand for
+// that of its last change, but a metadata recovery raises the state version of outdated content too.
+inline uint64_t get_content_version(const pb::VolumeState& state) {
+  return state.volume().content_version() != 0 ? state.volume().content_version() : state.state_version();
+}
+
+// A manager of an earlier release changes the content without raising content_version.
+inline bool has_newer_content(const pb::VolumeState& state, const pb::VolumeState& other) {
+  return std::pair(get_content_version(state), state.state_version()) >
+         std::pair(get_content_version(other), other.state_version());
 }
 
 // Keeps the newest of the descriptors that it is called with.

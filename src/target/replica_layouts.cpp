@@ -9,32 +9,53 @@
 namespace twinblock {
 namespace {
 
-// The values have no replicas.
-using LayoutsByGroup = std::map<GroupId, pb::ReplicaLayout>;
+// The values are ReplicaLayout or ReplicaDescriptor messages without replicas.
+template <typename Entry>
+using EntriesByGroup = std::map<GroupId, Entry>;
+template <typename Entry>
+using EntryList = google::protobuf::RepeatedPtrField<Entry>;
 
 constexpr auto kIsSameMessage = [](const auto& left, const auto& right) {
   return left.SerializeAsString() == right.SerializeAsString();
 };
 
-LayoutsByGroup decode_layouts(const pb::VolumeState& descriptor) {
-  LayoutsByGroup layouts;
-  for (const pb::ReplicaLayout& layout : descriptor.replica_layouts()) {
-    for (const pb::GroupEpoch& replica : layout.replicas())
-      (layouts[GroupId{replica.group_id()}] = layout).clear_replicas();
+template <typename Entry>
+EntriesByGroup<Entry> decode_entries(const EntryList<Entry>& list) {
+  EntriesByGroup<Entry> entries;
+  for (const Entry& entry : list) {
+    for (const pb::GroupEpoch& replica : entry.replicas())
+      (entries[GroupId{replica.group_id()}] = entry).clear_replicas();
   }
-  return layouts;
+  return entries;
 }
 
-void encode_layouts(const LayoutsByGroup& layouts, const TargetDrive& drive, pb::VolumeState& descriptor) {
-  descriptor.clear_replica_layouts();
-  std::map<std::string, pb::ReplicaLayout*> entries;  // By the encoded layout.
-  for (const auto& [group_id, layout] : layouts) {
-    pb::ReplicaLayout*& entry = entries[layout.SerializeAsString()];
-    if (entry == nullptr) entry = &(*descriptor.add_replica_layouts() = layout);
+template <typename Entry>
+void encode_entries(const EntriesByGroup<Entry>& entries, const TargetDrive& drive, EntryList<Entry>& list) {
+  list.Clear();
+  std::map<std::string, Entry*> shared_entries;  // By the encoded value.
+  for (const auto& [group_id, value] : entries) {
+    Entry*& entry = shared_entries[value.SerializeAsString()];
+    if (entry == nullptr) entry = &(*list.Add() = value);
     pb::GroupEpoch& replica = *entry->add_replicas();
     replica.set_group_id(to_integer(group_id));
     replica.set_drive_uuid(drive.get_store().get_identity().drive_uuid);
   }
+}
+
+pb::ReplicaLayout make_replica_layout(const pb::VolumeRecord& volume) {
+  pb::ReplicaLayout layout;
+  layout.set_size_bytes(volume.size_bytes());
+  *layout.mutable_extents() = volume.extents();
+  return layout;
+}
+
+pb::ReplicaDescriptor make_replica_descriptor(const pb::VolumeState& stored) {
+  pb::ReplicaDescriptor entry;
+  pb::VolumeState& state = *entry.mutable_descriptor_state();
+  *state.mutable_volume() = stored.volume();
+  *state.mutable_reservation() = stored.reservation();
+  state.set_state_version(stored.state_version());
+  return entry;
 }
 
 // Within one history, a resize only appends extents.
@@ -48,33 +69,38 @@ bool is_extension_of(const pb::VolumeRecord& volume, const pb::VolumeRecord& pre
 
 pb::VolumeState add_replica_layouts(pb::VolumeState descriptor, const std::optional<pb::VolumeState>& stored,
                                     const TargetDrive& drive, bool is_in_force) {
-  LayoutsByGroup layouts = stored ? decode_layouts(*stored) : LayoutsByGroup();
-  if (!stored || !is_extension_of(descriptor.volume(), stored->volume())) {
-    const VolumeLayout volume_layout(stored ? stored->volume() : descriptor.volume());
+  const pb::VolumeState& previous = stored ? *stored : pb::VolumeState::default_instance();
+  auto layouts = decode_entries(previous.replica_layouts());
+  auto descriptors = decode_entries(previous.replica_descriptors());
+  const bool is_content_replaced = stored && !is_same_descriptor(previous, descriptor);
+  if (!stored || is_content_replaced) {
+    const bool is_layout_replaced = !stored || !is_extension_of(descriptor.volume(), previous.volume());
+    const VolumeLayout volume_layout(stored ? previous.volume() : descriptor.volume());
     for (const GroupId group_id : volume_layout.get_group_ids()) {
       const Replica* replica = drive.find_replica(group_id);
       if (replica == nullptr || (is_in_force && replica->is_member())) continue;
-      const auto [entry, is_new] = layouts.try_emplace(group_id);
-      if (!is_new || !stored) continue;
-      entry->second.set_size_bytes(stored->volume().size_bytes());
-      *entry->second.mutable_extents() = stored->volume().extents();
+      if (is_layout_replaced) layouts.try_emplace(group_id, make_replica_layout(previous.volume()));
+      if (is_content_replaced) descriptors.try_emplace(group_id, make_replica_descriptor(previous));
     }
   }
   // An activation puts the replica in the history of `descriptor`.
-  std::erase_if(layouts, [&](const auto& entry) {
+  const auto is_obsolete = [&](const auto& entry) {
     const Replica* replica = drive.find_replica(entry.first);
     return replica == nullptr || !replica->is_stored() ||
            (is_in_force && replica->is_member() &&
             Epoch{replica->get_active_record().epoch()} == replica->get_installed_epoch());
-  });
-  encode_layouts(layouts, drive, descriptor);
+  };
+  std::erase_if(layouts, is_obsolete);
+  std::erase_if(descriptors, is_obsolete);
+  encode_entries(layouts, drive, *descriptor.mutable_replica_layouts());
+  encode_entries(descriptors, drive, *descriptor.mutable_replica_descriptors());
   return descriptor;
 }
 
 void exclude_replica(pb::VolumeState& stored, GroupId group_id, const TargetDrive& drive) {
-  LayoutsByGroup layouts = decode_layouts(stored);
+  auto layouts = decode_entries(stored.replica_layouts());
   layouts[group_id].Clear();
-  encode_layouts(layouts, drive, stored);
+  encode_entries(layouts, drive, *stored.mutable_replica_layouts());
 }
 
 bool holds_unknown_volume(const pb::GroupRecord& group, const TargetDrive& drive,
@@ -83,7 +109,7 @@ bool holds_unknown_volume(const pb::GroupRecord& group, const TargetDrive& drive
   return std::ranges::any_of(volumes.get_unknown_ids(), [&](VolumeId volume_id) {
     const std::optional<pb::VolumeState> stored = drive.load_descriptor(volume_id);
     if (!stored || retains_volume(group, to_integer(volume_id))) return false;
-    const LayoutsByGroup layouts = decode_layouts(*stored);
+    const auto layouts = decode_entries(stored->replica_layouts());
     if (const auto entry = layouts.find(group_id); entry != layouts.end())
       return !entry->second.extents().empty();
     return std::ranges::binary_search(VolumeLayout(stored->volume()).get_group_ids(), group_id);
@@ -91,7 +117,8 @@ bool holds_unknown_volume(const pb::GroupRecord& group, const TargetDrive& drive
 }
 
 bool have_same_replica_layouts(const pb::VolumeState& left, const pb::VolumeState& right) {
-  return std::ranges::equal(left.replica_layouts(), right.replica_layouts(), kIsSameMessage);
+  return std::ranges::equal(left.replica_layouts(), right.replica_layouts(), kIsSameMessage) &&
+         std::ranges::equal(left.replica_descriptors(), right.replica_descriptors(), kIsSameMessage);
 }
 
 }  // namespace twinblock

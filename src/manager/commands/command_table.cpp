@@ -85,8 +85,12 @@ Task<Status> wait_for_attachment_evidence(Call call, const std::string& volume_n
   ClusterState& state = call.leader.state;
   const auto volume = state.find_volume_by_name(volume_name);
   if (!volume.is_ok()) co_return Status();
-  co_return co_await wait_for_complete_attachment_list(
-      state, *volume, state.environment.get_time() + kAttachmentEvidenceTimeout);
+  TWINBLOCK_CO_RETURN_IF_ERROR(co_await wait_for_complete_attachment_list(
+      state, *volume, state.environment.get_time() + kAttachmentEvidenceTimeout));
+  // The execution resolves the name again.
+  const auto current_volume = state.find_volume_by_name(volume_name);
+  if (!current_volume.is_ok() || *current_volume == *volume) co_return Status();
+  co_return make_unknown_outcome_error(fmt::format("another volume has the name {} now", volume_name));
 }
 
 Task<Status> prepare_volume_update(Call call) {
@@ -237,23 +241,35 @@ constexpr Command kCommands[] = {
      },
      .finish = wait_for_stored_deletion},
     {.command = Request::kRenameVolume,
+     .deduplication = Deduplication::kResumable,
      .check = require_majority,
      .prepare =
          [](Call call) { return wait_for_attachment_evidence(call, call.request.rename_volume().name()); },
-     .execute = [](Call call) { return call.leader.volumes.rename_volume(call.request.rename_volume()); }},
+     .execute =
+         [](Call call) {
+           return call.leader.volumes.rename_volume(call.request.rename_volume(), *call.execution);
+         }},
     {.command = Request::kRetainVolume,
+     .deduplication = Deduplication::kResumable,
      .check = require_majority,
      .prepare =
          [](Call call) { return wait_for_attachment_evidence(call, call.request.retain_volume().name()); },
-     .execute = [](Call call) { return call.leader.volumes.retain_volume(call.request.retain_volume()); }},
+     .execute =
+         [](Call call) {
+           return call.leader.volumes.retain_volume(call.request.retain_volume(), *call.execution);
+         }},
     {.command = Request::kUndeleteVolume,
+     .deduplication = Deduplication::kResumable,
      .check = require_majority,
      .execute =
-         [](Call call) { return call.leader.volumes.undelete_volume(call.request.undelete_volume()); }},
+         [](Call call) {
+           return call.leader.volumes.undelete_volume(call.request.undelete_volume(), *call.execution);
+         }},
     {.command = Request::kPurgeVolume,
+     .deduplication = Deduplication::kResumable,
      .check = require_majority,
      .execute = [](Call call) -> ReplyTask {
-       co_return call.leader.volumes.purge_volume(call.request.purge_volume());
+       co_return call.leader.volumes.purge_volume(call.request.purge_volume(), *call.execution);
      },
      .finish = wait_for_stored_deletion},
     {.command = Request::kDeleteUnknownVolumes,

@@ -1,6 +1,7 @@
 #include "manager/metadata/forked_volumes.h"
 
 #include "protocol/group_record.h"
+#include "protocol/volume_descriptor.h"
 #include "protocol/volume_layout.h"
 
 namespace twinblock::manager {
@@ -10,6 +11,18 @@ pb::VolumeRecord replace_layout(pb::VolumeRecord volume, const pb::ReplicaLayout
   volume.set_size_bytes(layout.size_bytes());
   *volume.mutable_extents() = layout.extents();
   return volume;
+}
+
+// `entries` has ReplicaLayout or ReplicaDescriptor messages.
+template <typename Entry>
+const Entry* find_replica_entry(const google::protobuf::RepeatedPtrField<Entry>& entries, uint32_t group_id,
+                                const std::string& drive_uuid) {
+  for (const Entry& entry : entries) {
+    for (const pb::GroupEpoch& replica : entry.replicas()) {
+      if (replica.group_id() == group_id && replica.drive_uuid() == drive_uuid) return &entry;
+    }
+  }
+  return nullptr;
 }
 
 }  // namespace
@@ -47,13 +60,8 @@ const pb::ReplicaLayout* ForkedVolumes::find_replica_layout(const ReportedReplic
                                                             uint64_t volume_id) const {
   const auto descriptor = descriptors_.find({replica.shard_id, volume_id});
   if (descriptor == descriptors_.end()) return nullptr;
-  for (const pb::ReplicaLayout& layout : descriptor->second->replica_layouts()) {
-    for (const pb::GroupEpoch& entry : layout.replicas()) {
-      if (entry.group_id() == replica.report->group_id() && entry.drive_uuid() == replica.drive_uuid)
-        return &layout;
-    }
-  }
-  return nullptr;
+  return find_replica_entry(descriptor->second->replica_layouts(), replica.report->group_id(),
+                            replica.drive_uuid);
 }
 
 bool ForkedVolumes::is_excluded(const ReportedReplica& replica, uint64_t volume_id) const {
@@ -80,6 +88,21 @@ void ForkedVolumes::restore_layout(pb::VolumeRecord& volume) const {
       return;
     }
   }
+}
+
+const pb::VolumeState* ForkedVolumes::find_newest_content(const pb::VolumeRecord& volume) const {
+  const pb::VolumeState* newest = nullptr;
+  for (const VolumeLayout layout(volume); const GroupId group_id : layout.get_group_ids()) {
+    for (const ReportedReplica& replica : list_replicas(group_id)) {
+      const pb::VolumeState* descriptor = find_descriptor(replica, volume.volume_id());
+      if (descriptor == nullptr) continue;
+      if (const auto* entry =
+              find_replica_entry(descriptor->replica_descriptors(), to_integer(group_id), replica.drive_uuid))
+        descriptor = &entry->descriptor_state();
+      if (newest == nullptr || has_newer_content(*descriptor, *newest)) newest = descriptor;
+    }
+  }
+  return newest;
 }
 
 const pb::VolumeState* ForkedVolumes::find_descriptor(const ReportedReplica& replica,

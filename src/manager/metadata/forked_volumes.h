@@ -22,6 +22,8 @@ class ForkedVolumes {
   bool is_forked(const pb::VolumeRecord& volume) const;
   // Gives `volume` the layout of the chosen history, if the other one has replaced its descriptor.
   void restore_layout(pb::VolumeRecord& volume) const;
+  // The newest descriptor that an in_sync replica of the chosen history has served, or null.
+  const pb::VolumeState* find_newest_content(const pb::VolumeRecord& volume) const;
   // Whether a descriptor shows that an in_sync replica has never held the volume.
   bool has_excluded_replica(const pb::VolumeRecord& volume) const;
   ForkOutcome decide_outcome(const pb::VolumeRecord& volume, bool has_recorded_deletion) const;

@@ -31,6 +31,7 @@ struct RecoveredMetadata {
   std::vector<std::string> mixed_volume_names;     // See mixed_volumes.h.
   std::vector<std::string> renames;                // Each is "OLD to NEW".
   int max_retained_segment_count = 0;              // Of one group.
+  size_t retained_volume_count = 0;
 };
 
 // The mutations erase the records with `old_keys` that they do not write again.

@@ -1,6 +1,7 @@
 #include "manager/state/cluster_state.h"
 
 #include "base/simulation_hooks.h"
+#include "manager/state/volume_names.h"
 #include "protocol/names.h"
 
 #include <cmath>
@@ -251,7 +252,9 @@ Volume& ClusterState::add_volume(pb::StoredVolume stored) {
   volume->stored.record_ = std::move(stored);
   edit_volume(*volume);
   volumes[volume->get_id()] = volume;
-  (volume->is_retained() ? retained_volumes : volumes_by_name)[volume->get_name()] = volume.get();
+  index_name(*volume);
+  for (const std::string& name : volume->stored->unfenced_names())
+    unfenced_names.emplace(name, volume->get_id());
   volume->retention_update_time = get_time();
   link_groups(*volume);
   for (const pb::AttachmentRecord& record : volume->get_state().attachments())
@@ -261,17 +264,43 @@ Volume& ClusterState::add_volume(pb::StoredVolume stored) {
   return *volume;
 }
 
+void ClusterState::index_name(Volume& volume) {
+  const auto [entry, is_new] =
+      (volume.is_retained() ? retained_volumes : volumes_by_name).emplace(volume.get_name(), &volume);
+  if (is_new) return;
+  const bool has_priority =
+      get_name_priority(volume.get_state()) > get_name_priority(entry->second->get_state());
+  duplicate_name_ids.insert((has_priority ? std::exchange(entry->second, &volume) : &volume)->get_id());
+}
+
+void ClusterState::unindex_name(const Volume& volume) {
+  if (duplicate_name_ids.erase(volume.get_id()) == 0)
+    (volume.is_retained() ? retained_volumes : volumes_by_name).erase(volume.get_name());
+}
+
 void ClusterState::set_volume_name(Volume& volume, const std::string& name, uint32_t retention_seconds) {
-  (volume.is_retained() ? retained_volumes : volumes_by_name).erase(volume.get_name());
+  unindex_name(volume);
   pb::StoredVolume& stored = edit_volume(volume);
-  stored.mutable_state()->mutable_volume()->set_name(name);
-  stored.mutable_state()->mutable_volume()->set_retention_seconds(retention_seconds);
+  if (stored.fence_version() != 0 && !volume.is_retained() &&
+      unfenced_names.emplace(volume.get_name(), volume.get_id()).second)
+    stored.add_unfenced_names(volume.get_name());
+  pb::VolumeRecord& record = *stored.mutable_state()->mutable_volume();
+  record.set_name(name);
+  record.set_naming_revision(cluster->revision() + 1);
+  record.set_retention_seconds(retention_seconds);
   stored.clear_elapsed_retention_seconds();
+  stored.clear_requires_manual_purge();
   volume.retention_update_time = get_time();
-  const bool is_unique =
-      (volume.is_retained() ? retained_volumes : volumes_by_name).emplace(name, &volume).second;
-  TWINBLOCK_CHECK(is_unique);
-  publish_volume(volume);
+  volume.unstored_retention_time = {};
+  index_name(volume);
+  TWINBLOCK_CHECK(!duplicate_name_ids.contains(volume.get_id()));
+  publish_record(volume);
+}
+
+void ClusterState::clear_unfenced_names(Volume& volume) {
+  for (const std::string& name : volume.stored->unfenced_names())
+    unfenced_names.erase({name, volume.get_id()});
+  edit_volume(volume).clear_unfenced_names();
 }
 
 void ClusterState::link_groups(Volume& volume) {
@@ -302,14 +331,14 @@ void ClusterState::remove_volume(Volume& volume) {
   }
   edit_volume(volume);
   if (volume.stored_base.has_patch) changes_.erased_volume_patches.insert(volume.get_id());
-  retained_volumes.erase(volume.get_name());
+  unindex_name(volume);
+  clear_unfenced_names(volume);
   if (auto* members = find_value(volumes_by_affinity, volume.get_record().affinity())) {
     members->erase(volume.get_id());
     if (members->empty()) volumes_by_affinity.erase(volume.get_record().affinity());
   }
   volume.is_deleted = true;
   volume.changes.notify_all();
-  volumes_by_name.erase(volume.get_name());
   volumes.erase(volume.get_id());
 }
 
@@ -421,6 +450,16 @@ void ClusterState::raise_commit_sequence(Drive& drive, uint64_t commit_sequence)
 void ClusterState::publish_volume(Volume& volume) {
   edit_volume(volume).mutable_state()->set_state_version(volume.get_version() + 1);
   wake_volume(volume);
+}
+
+void ClusterState::publish_content(Volume& volume) {
+  publish_volume(volume);
+  edit_volume(volume).mutable_state()->mutable_volume()->set_content_version(volume.get_version());
+}
+
+void ClusterState::publish_record(Volume& volume) {
+  publish_content(volume);
+  edit_volume(volume).set_unconfirmed_version(volume.get_version());
 }
 
 void ClusterState::wake_group(Group& group) {

@@ -53,7 +53,8 @@ struct Volume : std::enable_shared_from_this<Volume> {
   std::vector<Group*> groups;
   std::vector<Attachment*> attachments;  // Parallel to stored.state.attachments.
   bool is_deleted = false;
-  TimePoint retention_update_time;  // Up to which stored.elapsed_retention_seconds counts.
+  TimePoint retention_update_time;     // Up to which the retention has been counted.
+  Duration unstored_retention_time{};  // Elapsed in addition to stored.elapsed_retention_seconds.
 
   boost::container::flat_map<SessionId, ShardVersions> shard_versions;
   std::string encoded_state;
@@ -82,8 +83,12 @@ struct Volume : std::enable_shared_from_this<Volume> {
   uint64_t get_version() const { return stored->state().state_version(); }
   // It is deleted for users, but keeps its data and can be undeleted.
   bool is_retained() const { return get_record().retention_seconds() != 0; }
-  Duration get_remaining_retention(TimePoint now) const {
-    const Duration elapsed_time = stored->elapsed_retention_seconds() * 1s + (now - retention_update_time);
+  // Release 1.2.0 could protect a volume during its deletion.
+  bool requires_manual_purge() const {
+    return stored->requires_manual_purge() || get_record().is_protected();
+  }
+  Duration get_remaining_retention() const {
+    const Duration elapsed_time = stored->elapsed_retention_seconds() * 1s + unstored_retention_time;
     return std::max<Duration>(get_record().retention_seconds() * 1s - elapsed_time, 0s);
   }
   bool has_limits() const {

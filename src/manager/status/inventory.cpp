@@ -99,8 +99,10 @@ pb::VolumeSummary Inventory::summarize_volume(const Volume& volume) const {
   const pb::VolumeRecord& record = volume.get_record();
   pb::VolumeSummary summary;
   summary.set_name(record.name());
-  if (volume.is_retained())
-    summary.set_remaining_retention_seconds(volume.get_remaining_retention(state_.get_time()) / 1s);
+  if (volume.is_retained()) {
+    summary.set_remaining_retention_seconds(volume.get_remaining_retention() / 1s);
+    summary.set_requires_manual_purge(volume.requires_manual_purge());
+  }
   summary.set_volume_id(record.volume_id());
   summary.set_size_bytes(record.size_bytes());
   summary.set_copy_count(record.copy_count());
@@ -129,6 +131,10 @@ pb::AdminReply Inventory::list_volumes(const pb::VolumeQuery& query,
     // In any other list, the suffix distinguishes it from the volume that has its name now.
     if (query.deleted()) summary.set_name(get_name_before_deletion(summary.name()));
     if (query.settings()) *summary.mutable_settings() = get_volume_settings(volume->get_record());
+    // An earlier release has not recorded whether its last change is unconfirmed.
+    if (query.settings() &&
+        (volume->get_record().content_version() != 0 || volume->stored_version >= volume->get_version()))
+      summary.set_is_confirmed(volume->stored->unconfirmed_version() == 0);
     if (parse_health(summary.health()) == Health::kDegraded && unreadable_ids.contains(volume->get_id()))
       summary.set_health(get_health_name(Health::kUnavailable));
   }

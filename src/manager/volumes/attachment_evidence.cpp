@@ -36,10 +36,9 @@ Task<Status> wait_for_complete_attachment_list(ClusterState& state, std::shared_
 Task<Status> wait_for_all_attachments_of_node(ClusterState& state, std::string node_name,
                                               TimePoint deadline) {
   std::vector<std::shared_ptr<Volume>> volumes;
-  for (const auto& [name, volume] : state.volumes_by_name) {
+  for (const auto& [id, volume] : state.volumes) {
     const auto& allowed_nodes = volume->get_record().allowed_nodes();
-    if (allowed_nodes.empty() || std::ranges::count(allowed_nodes, node_name) > 0)
-      volumes.push_back(volume->shared_from_this());
+    if (allowed_nodes.empty() || std::ranges::count(allowed_nodes, node_name) > 0) volumes.push_back(volume);
   }
   for (const std::shared_ptr<Volume>& volume : volumes)
     TWINBLOCK_CO_RETURN_IF_ERROR(co_await wait_for_complete_attachment_list(state, volume, deadline));

@@ -63,4 +63,10 @@ class VolumeReconciler {
   size_t delegation_count_ = 0;
 };
 
+// M5. An absent drive may have a record with a higher content version, because this one precedes the last
+// metadata recovery or has none. A command that changes no value must then outrank that record too.
+inline bool may_have_outdated_content(const ClusterState& state, const Volume& volume) {
+  return volume.get_record().content_version() <= state.cluster->recovery_base_id();
+}
+
 }  // namespace twinblock::manager

@@ -22,12 +22,14 @@ class VolumeService {
   Task<Result<pb::AdminReply>> fence_whole_node(std::string node_name, CommandExecution execution);
   Task<Result<pb::AdminReply>> salvage_volume(pb::SalvageVolume request, CommandExecution execution);
   // These are in volume_retention.cpp.
-  Task<Result<pb::AdminReply>> rename_volume(pb::RenameVolume request);
-  Task<Result<pb::AdminReply>> retain_volume(pb::RetainVolume request);
-  Task<Result<pb::AdminReply>> undelete_volume(pb::RenameVolume request);
-  Result<pb::AdminReply> purge_volume(const pb::VolumeName& request);
-  // Call about once a second.
-  void purge_expired_volumes();
+  Task<Result<pb::AdminReply>> rename_volume(pb::RenameVolume request, CommandExecution execution);
+  Task<Result<pb::AdminReply>> retain_volume(pb::RetainVolume request, CommandExecution execution);
+  Task<Result<pb::AdminReply>> undelete_volume(pb::RenameVolume request, CommandExecution execution);
+  Result<pb::AdminReply> purge_volume(const pb::VolumeName& request, CommandExecution execution);
+  // Call about once a second. The time between two calls counts only if `accepts_undelete` in both.
+  void purge_expired_volumes(bool accepts_undelete);
+  // Precondition: the metadata is verified.
+  void rename_duplicate_volumes();
 
   // Replaces the summary in a reply from the command log with the current state, if the volume still exists.
   void expand_volume_summary(pb::AdminReply& reply) const;
@@ -45,8 +47,9 @@ class VolumeService {
   Task<Status> wait_for_new_groups(std::shared_ptr<Volume> volume);
   static Status check_deletion(const Volume& volume);
   void erase_volume(Volume& volume);
-  Task<Result<pb::AdminReply>> store_name(std::shared_ptr<Volume> volume, std::string name,
-                                          uint32_t retention_seconds);
+  void store_name(Volume& volume, const std::string& name, uint32_t retention_seconds,
+                  uint64_t idempotency_key);
+  Task<Result<pb::AdminReply>> wait_for_stored_name(std::shared_ptr<Volume> volume);
   TimePoint get_deadline() const;
 
   ClusterState& state_;
@@ -54,6 +57,7 @@ class VolumeService {
   AttachmentRegistry& registry_;
   VolumeReconciler& reconciler_;
   Outbox& outbox_;
+  bool was_undelete_accepted_ = false;
 };
 
 }  // namespace twinblock::manager

@@ -96,6 +96,18 @@ uint64_t derive_idempotency_key(const PeerIdentity& peer, const std::string& hea
   return std::max<uint64_t>(load_object<uint64_t>(get_object_bytes(digest)), 1);
 }
 
+// The command log keeps a key for a limited number of commands. A later retry would find any newer volume
+// with the name.
+Status check_repeatable_deletion(const pb::AdminRequest& request) {
+  const bool lacks_volume_id = (request.has_delete_volume() && request.delete_volume().volume_id() == 0) ||
+                               (request.has_retain_volume() && request.retain_volume().volume_id() == 0) ||
+                               (request.has_purge_volume() && request.purge_volume().volume_id() == 0);
+  if (!request.may_be_resend() || !lacks_volume_id) return {};
+  return {ErrorCode::kInvalidArgument,
+          "a deletion or purge with an Idempotency-Key requires volume_id in its body, so that no retry "
+          "reaches a newer volume with that name; GET /v1/volumes lists the ids"};
+}
+
 HttpResponse make_json_response(int status_code, const Json& body) {
   return {status_code, "application/json", format_json(body) + "\n"};
 }
@@ -185,6 +197,8 @@ Task<> ApiServer::execute_request(PeerIdentity peer, pb::AdminRequest request, H
   }
   request.set_idempotency_key(derive_idempotency_key(peer, http_request.idempotency_key));
   request.set_may_be_resend(request.idempotency_key() != 0);
+  if (const Status status = check_repeatable_deletion(request); !status.is_ok())
+    co_return respond(make_error_response(status));
   if (request.idempotency_key() == 0) request.set_idempotency_key(environment_.get_random()());
   Result<pb::AdminReply> reply = co_await manager_.execute_admin_request(peer, request);
   respond([request, reply = std::move(reply)] {

@@ -128,7 +128,8 @@ Json describe_operation(const ApiRoute& route, SchemaBuilder& schemas) {
       {{"name", "Idempotency-Key"},
        {"in", "header"},
        {"description",
-        "Unique to the command, and the same in each retry, which then gets the first result."},
+        "Unique to the command, and the same in each retry, which then gets the first result. "
+        "With it, a deletion or purge requires volume_id."},
        {"schema", {{"type", "string"}}}});
   operation["parameters"].push_back(
       {{"name", "Target-Set-Id"},

@@ -36,7 +36,7 @@ Result<std::vector<VolumeChange>> plan_changes(AdminSession& session,
     if (!change.is_ok()) {
       fmt::print(stderr, "{}\n", change.get_status());
       ++conflict_count;
-    } else if (!change->differences.empty()) {
+    } else if (!change->differences.empty() || change->needs_confirmation) {
       changes.push_back(std::move(*change));
     }
   }
@@ -89,6 +89,10 @@ void print_changes(const GlobalOptions& global, const std::vector<VolumeChange>&
   auto entries = nlohmann::ordered_json::array();
   for (size_t index = 0; index < changes.size(); ++index) {
     const VolumeChange& change = changes[index];
+    if (change.differences.empty() && results[index].is_ok()) {
+      ++unchanged_count;
+      continue;
+    }
     const std::string action = change.request.has_create_volume() ? "create" : "update";
     entries.push_back(
         {{"name", change.volume_name}, {"action", action}, {"differences", change.differences}});

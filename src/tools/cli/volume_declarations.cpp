@@ -209,6 +209,14 @@ Result<VolumeChange> plan_update(const VolumeDeclaration& declaration, const pb:
         update.add_removed_label_keys(get_label_key(label));
     }
   }
+  if (!change.differences.empty() || volume.is_confirmed()) return change;
+  // An update without settings only waits for the drives.
+  update.Clear();
+  update.set_name(volume.name());
+  update.set_volume_id(volume.volume_id());
+  change.needs_confirmation = true;
+  if (volume.has_is_confirmed())
+    change.differences.emplace_back("the drives have not confirmed its last change");
   return change;
 }
 

@@ -22,6 +22,7 @@ struct VolumeChange {
   std::string volume_name;
   pb::AdminRequest request;              // create_volume or update_volume.
   std::vector<std::string> differences;  // Such as "copies: 2 -> 3". Empty if the volume matches.
+  bool needs_confirmation = false;       // Its settings match, but the drives may lack them.
 };
 
 // Quotes the entries with a comma or a quotation mark, so that different lists give different texts.

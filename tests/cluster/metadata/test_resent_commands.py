@@ -27,7 +27,7 @@ def test_http_commands_act_once_across_a_failover_and_a_reused_name(start_cluste
         ("PATCH", "/v1/volumes/data", {"iops_limit": 100, "size_bytes": 1 << 29}),
         ("POST", "/v1/volumes/data/salvage", {}),
         ("POST", "/v1/volumes/data/fence", {"node_name": "node-1"}),
-        ("DELETE", "/v1/volumes/data", None),
+        ("DELETE", "/v1/volumes/data", {"volume_id": cluster.show_volume("data")["volume_id"]}),
         ("POST", "/v1/targets/target-1/prepare-stop", {}),
         ("POST", "/v1/targets/target-1/drain", {}),
         ("POST", "/v1/targets/target-2/resume", {}),
@@ -118,12 +118,13 @@ def test_http_deletion_retried_across_a_metadata_recovery_keeps_a_later_volume(s
         cluster.create_volume(name, "1M")
     api = ApiClient(cluster, cluster.directory / "administrator.pem")
     api.headers["Idempotency-Key"] = "deletion"
-    assert api.send_request("DELETE", "/v1/volumes/data")[0] == 200
+    arguments = {"volume_id": cluster.show_volume("data")["volume_id"]}
+    assert api.send_request("DELETE", "/v1/volumes/data", arguments)[0] == 200
     volume_id = cluster.show_volume(cluster.create_volume("data", "1M"))["volume_id"]
     lose_and_recover_metadata(cluster)
 
     for _ in range(2):
-        status_code, body = api.send_request("DELETE", "/v1/volumes/data")
+        status_code, body = api.send_request("DELETE", "/v1/volumes/data", arguments)
         assert "data" in list_volume_names(cluster)
         assert status_code == 504 and "may have taken effect" in body["message"]
         cluster.kill("manager-1")

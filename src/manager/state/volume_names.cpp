@@ -1,0 +1,23 @@
+#include "manager/state/volume_names.h"
+
+#include <fmt/format.h>
+
+#include "protocol/names.h"
+
+namespace twinblock::manager {
+
+std::tuple<bool, uint64_t, uint64_t> get_name_priority(const pb::VolumeState& state) {
+  return {!state.attachments().empty(), state.volume().naming_revision(), state.volume().volume_id()};
+}
+
+std::string generate_unique_name(const pb::VolumeRecord& volume,
+                                 const std::function<bool(const std::string&)>& is_used) {
+  for (int attempt = 1;; ++attempt) {
+    std::string suffix = fmt::format(".{}", volume.volume_id());
+    if (attempt > 1) suffix += fmt::format(".{}", attempt);
+    std::string name = volume.name().substr(0, kMaxNameLength - suffix.size()) + suffix;
+    if (!is_used(name)) return name;
+  }
+}
+
+}  // namespace twinblock::manager

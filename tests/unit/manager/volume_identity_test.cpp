@@ -1,0 +1,238 @@
+// A volume keeps its identity and its last settings through renames, retentions and metadata recoveries.
+#include "manager/metadata.pb.h"
+#include "unit/manager/recovery_fixture.h"
+
+namespace twinblock::manager {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::Pair;
+
+class VolumeIdentityTest : public RecoveryFixture {
+ protected:
+  std::map<std::string, uint64_t> list_volume_ids(bool is_deleted = false) {
+    std::map<std::string, uint64_t> ids;
+    const pb::AdminReply reply = expect_admin(fmt::format("list_volumes {{ deleted: {} }}", is_deleted));
+    for (const pb::VolumeSummary& volume : reply.volumes()) ids[volume.name()] = volume.volume_id();
+    return ids;
+  }
+  std::vector<StubTarget*> list_group_targets(const std::string& volume_name, int group_index = 0) {
+    std::vector<StubTarget*> result;
+    const pb::AdminReply reply = show_volume(volume_name);
+    for (const pb::Replica& replica : reply.groups(group_index).replicas())
+      result.push_back(&get_target(replica.target_name()));
+    return result;
+  }
+  void crash_targets(const std::vector<StubTarget*>& crashed_targets) {
+    for (StubTarget* target : crashed_targets) target->crash();
+    simulation.run_for(2s);
+  }
+  // The command takes effect in the metadata alone.
+  void expect_timeout(const std::string& text) { EXPECT_EQ(run_admin(text).get_code(), ErrorCode::kTimeout); }
+  std::string lose_and_recover_metadata(const std::vector<StubTarget*>& crashed_targets = {}) {
+    crash_manager(0);
+    metadata.content.clear();
+    start_manager_process(0);
+    start_targets(crashed_targets);
+    const std::string message = expect_admin("recover_metadata {}").message();
+    EXPECT_TRUE(wait_for_health("ok"));
+    return message;
+  }
+  // Precondition: the manager is down.
+  void edit_stored_volume(uint64_t id, const std::function<void(pb::VolumeRecord&)>& edit_record);
+};
+
+void VolumeIdentityTest::edit_stored_volume(uint64_t id,
+                                            const std::function<void(pb::VolumeRecord&)>& edit_record) {
+  std::string& value = metadata.content.at(fmt::format("volume/{}", id));
+  pb::StoredVolume stored;
+  ASSERT_TRUE(stored.ParseFromString(value));
+  edit_record(*stored.mutable_state()->mutable_volume());
+  value = stored.SerializeAsString();
+}
+
+TEST_F(VolumeIdentityTest, ResizeThatOutlastsTheDeletionProtectsNothing) {
+  start();
+  first->is_holding_updates = true;
+  const auto update =
+      start_task(call_admin("update_volume { name: 'v' size_bytes: 134217728 is_protected: true }"));
+  simulation.run_for(100ms);
+  const auto deletion = start_task(call_admin("retain_volume { name: 'v' retention_seconds: 1000 }"));
+  simulation.run_for(100ms);
+  first->release_updates();
+  EXPECT_TRUE(wait_for_success(deletion));
+  EXPECT_FALSE(wait_for_success(update));
+  EXPECT_FALSE(expect_admin("list_volumes { deleted: true }").volumes(0).is_protected());
+}
+
+TEST_F(VolumeIdentityTest, ProtectedVolumeThatAnEarlierReleaseDeletedIsNotPurged) {
+  start();
+  expect_admin("retain_volume { name: 'v' retention_seconds: 10 }");
+  crash_manager(0);
+  edit_stored_volume(1, [](pb::VolumeRecord& record) { record.set_is_protected(true); });
+  start_manager_process(0);
+  simulation.run_for(60s);
+  EXPECT_EQ(run_admin("purge_volume { name: 'v' }").get_code(), ErrorCode::kBusy);
+  expect_admin("undelete_volume { name: 'v' }");
+}
+
+TEST_F(VolumeIdentityTest, RetentionPausesWhileAnUndeleteIsRefused) {
+  start(3);
+  expect_admin("retain_volume { name: 'v' retention_seconds: 40 }");
+  crash_targets({first, second});
+  EXPECT_EQ(run_admin("undelete_volume { name: 'v' }").get_code(), ErrorCode::kUnavailable);
+  simulation.run_for(100s);
+  start_targets({first, second});
+  ASSERT_TRUE(complete_copies());
+  simulation.run_for(5s);
+  ASSERT_THAT(list_volume_ids(true), ElementsAre(Pair("v", 1)));
+  simulation.run_for(30s);
+  EXPECT_THAT(list_volume_ids(true), IsEmpty());
+}
+
+TEST_F(VolumeIdentityTest, LateRetryOfADeletionUndoesNoUndelete) {
+  start();
+  const std::string deletion = "retain_volume { name: 'v' volume_id: 1 retention_seconds: 10 }";
+  const auto send_deletion = [&] {
+    return simulation.run_task(managers[0].manager->execute_admin_request(
+        {.role = Role::kAdministrator, .name = "administrator"},
+        parse_message<pb::AdminRequest>("idempotency_key: 7 may_be_resend: true " + deletion)));
+  };
+  EXPECT_OK(send_deletion().get_status());
+  expect_admin("undelete_volume { name: 'v' }");
+  for (int count = 0; count < 8300; ++count) expect_admin("cancel_rebalance {}");
+  EXPECT_EQ(send_deletion().get_code(), ErrorCode::kTimeout);
+  EXPECT_THAT(list_volume_ids(), ElementsAre(Pair("v", 1)));
+}
+
+TEST_F(VolumeIdentityTest, InterruptedNameChangesContinueUnderTheNextLeader) {
+  start();
+  for (const std::string text :
+       {"rename_volume { name: 'v' new_name: 'w' }", "retain_volume { name: 'w' retention_seconds: 1000 }",
+        "undelete_volume { name: 'w' new_name: 'x' }"}) {
+    first->is_holding_updates = true;
+    const auto command = start_task(call_admin(text));
+    simulation.run_for(200ms);
+    ASSERT_FALSE(command->has_value());
+    crash_manager(0);
+    first->release_updates();
+    start_manager_process(0);
+    EXPECT_TRUE(wait_for_success(command)) << text;
+    ASSERT_TRUE(complete_copies());
+  }
+  EXPECT_THAT(list_volume_ids(), ElementsAre(Pair("x", 1)));
+}
+
+TEST_F(VolumeIdentityTest, FenceOfANodeWaitsForARetainedVolume) {
+  start();
+  create_volume("other");
+  StubNode& node = add_node("node-1");
+  ASSERT_TRUE(attach(node, "EXCLUSIVE").is_ok());
+  first->is_holding_repairs = true;
+  start_task(call_admin("fence_node { volume_name: 'v' node_name: 'node-1' }"));
+  simulation.run_for(1s);
+  expect_admin("retain_volume { name: 'v' retention_seconds: 1000 }");
+  const auto fence = start_task(call_admin("fence_whole_node { name: 'node-1' }"));
+  simulation.run_for(5s);
+  EXPECT_FALSE(fence->has_value());
+  first->release_repairs();
+  EXPECT_TRUE(wait_for_success(fence));
+}
+
+TEST_F(VolumeIdentityTest, RefusedResumeWaitsForTheFenceOfARenamedVolume) {
+  start();
+  StubNode& node = add_node("node-1");
+  const Result<uint64_t> attachment_id = attach(node, "EXCLUSIVE");
+  ASSERT_TRUE(attachment_id.is_ok());
+  first->is_holding_repairs = true;
+  start_task(call_admin("fence_node { volume_name: 'v' node_name: 'node-1' }"));
+  simulation.run_for(1s);
+  expect_admin("rename_volume { name: 'v' new_name: 'w' }");
+  create_volume("v");
+  const auto resume = start_task(node.attach(parse_message<pb::AttachRequest>(fmt::format(
+      "volume_name: 'v' resume_kind: RESUME_KIND_REPLACE resumed_attachment_id: {}", *attachment_id))));
+  simulation.run_for(5s);
+  ASSERT_FALSE(resume->has_value());
+  first->release_repairs();
+  ASSERT_TRUE(simulation.run_until([&] { return resume->has_value(); }));
+  EXPECT_EQ((*resume)->get_code(), ErrorCode::kFenced);
+}
+
+TEST_F(VolumeIdentityTest, CompleteRecoveryAfterAForcedOneKeepsTheUndelete) {
+  options.groups_per_volume = 2;
+  start_cluster(5);
+  create_volume("v");
+  const std::vector<StubTarget*> current_targets = list_group_targets("v", 0);
+  const std::vector<StubTarget*> outdated_targets = list_group_targets("v", 1);
+  expect_admin("retain_volume { name: 'v' retention_seconds: 1000 }");
+  crash_targets(outdated_targets);
+  expect_admin("undelete_volume { name: 'v' }");
+  crash_manager(0);
+  for (StubTarget* target : outdated_targets) target->start();
+  force_recovery(current_targets);
+  EXPECT_THAT(list_volume_ids(true), ElementsAre(Pair("v", 1)));
+  start_targets(current_targets);
+  expect_admin("recover_metadata {}");
+  EXPECT_THAT(list_volume_ids(), ElementsAre(Pair("v", 1)));
+}
+
+TEST_F(VolumeIdentityTest, RecoveredVolumeIsRetainedUntilItsPurge) {
+  start(5);
+  expect_admin("retain_volume { name: 'v' retention_seconds: 60 }");
+  crash_targets({first, second});
+  expect_timeout("undelete_volume { name: 'v' }");
+  set_copies_completing(true);
+  EXPECT_THAT(lose_and_recover_metadata({first, second}), HasSubstr("`twinblock volume purge`"));
+  simulation.run_for(200s);
+  const pb::AdminReply reply = expect_admin("list_volumes { deleted: true }");
+  ASSERT_EQ(reply.volumes_size(), 1);
+  EXPECT_TRUE(reply.volumes(0).requires_manual_purge());
+  expect_admin("undelete_volume { name: 'v' }");
+  expect_admin("retain_volume { name: 'v' retention_seconds: 1 }");
+  simulation.run_for(2s);
+  EXPECT_THAT(list_volume_ids(true), IsEmpty());
+}
+
+TEST_F(VolumeIdentityTest, RecoveryGeneratesAnUnusedName) {
+  options.groups_per_volume = 1;
+  start_cluster(5);
+  create_volume("v.2");
+  create_volume("v");
+  const std::vector<StubTarget*> absent_targets = list_group_targets("v");
+  crash_targets(absent_targets);
+  expect_timeout("rename_volume { name: 'v' new_name: 'w' }");
+  create_volume("v");
+  EXPECT_THAT(lose_and_recover_metadata(absent_targets), HasSubstr("v to v.2.2"));
+  EXPECT_THAT(list_volume_ids(), ElementsAre(Pair("v", 3), Pair("v.2", 1), Pair("v.2.2", 2)));
+}
+
+TEST_F(VolumeIdentityTest, RecoveryLeavesANameToItsLastOwner) {
+  options.groups_per_volume = 1;
+  start_cluster(5);
+  create_volume("v");
+  expect_admin("retain_volume { name: 'v' retention_seconds: 1000 }");
+  create_volume("v");
+  const std::vector<StubTarget*> absent_targets = list_group_targets("v");
+  crash_targets(absent_targets);
+  expect_timeout("retain_volume { name: 'v' retention_seconds: 1000 }");
+  expect_admin("undelete_volume { name: 'v' volume_id: 1 }");
+  lose_and_recover_metadata(absent_targets);
+  EXPECT_THAT(list_volume_ids(), ElementsAre(Pair("v", 1), Pair("v.2", 2)));
+}
+
+TEST_F(VolumeIdentityTest, LeaderRenamesAStoredVolumeWithADuplicateName) {
+  start();
+  create_volume("w");
+  crash_manager(0);
+  edit_stored_volume(1, [](pb::VolumeRecord& record) { record.set_name("w"); });
+  start_manager_process(0);
+  simulation.run_for(10s);
+  EXPECT_THAT(list_volume_ids(), ElementsAre(Pair("w", 2), Pair("w.1", 1)));
+  expect_admin("delete_volume { name: 'w.1' }");
+  EXPECT_THAT(list_volume_ids(), ElementsAre(Pair("w", 2)));
+}
+
+}  // namespace
+}  // namespace twinblock::manager
