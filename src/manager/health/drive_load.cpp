@@ -27,7 +27,9 @@ const Drive* find_busiest_peer(const ClusterState& state, const Drive& drive) {
 
 }  // namespace
 
-bool is_shard_saturated(const Shard& shard) { return shard.heartbeat.busy_percent() >= kSaturatedPercent; }
+bool is_shard_saturated(const Shard& shard) {
+  return shard.heartbeat.busy_percent() >= kSaturatedPercent || shard.heartbeat.has_handshake_backlog();
+}
 
 bool is_shard_busy(const ClusterState& state, const Shard& shard) {
   const uint64_t traffic = get_traffic(shard);

@@ -26,12 +26,14 @@ class HandshakeRunner {
   Task<Result<std::unique_ptr<Stream>>> authenticate(std::unique_ptr<Stream> transport, TlsSide side,
                                                      TimePoint deadline,
                                                      std::function<void()> start_callback = nullptr);
+  TimePoint get_last_backlog_time() const { return last_backlog_time_; }
 
  private:
   class Admission;
   class Handshake;
   // Enough to keep the compute thread busy while a loaded loop completes an iteration.
   static constexpr size_t kTurnCount = 8;
+  static constexpr size_t kMinBacklogCount = 32;
 
   UringEnvironment& environment_;
   std::shared_ptr<SSL_CTX> context_;
@@ -39,6 +41,8 @@ class HandshakeRunner {
   Semaphore turns_{environment_, kTurnCount};
   bool is_admission_held_ = false;
   IntrusiveList<Waiter> admission_waiters_;
+  size_t admission_count_ = 0;  // Held or awaited.
+  TimePoint last_backlog_time_ = TimePoint::min();
 };
 
 }  // namespace twinblock

@@ -99,6 +99,7 @@ class TlsNetwork final : public Network {
   }
 
   void prefetch_host(const std::string& host_name) override { network_.prefetch_host(host_name); }
+  TimePoint get_last_backlog_time() const override { return runner_.get_last_backlog_time(); }
 
  private:
   Environment& environment_;

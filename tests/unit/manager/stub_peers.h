@@ -79,6 +79,7 @@ class StubTarget final : private ManagerConnection::Handler {
   std::vector<std::string> unreachable_targets;
   std::function<bool(const std::string& target_name)> can_reach;  // Without it, probes have no result.
   uint32_t busy_percent = 0;
+  bool has_handshake_backlog = false;
   std::vector<pb::UnreadableBlocks> unreadable_blocks;
   std::function<void(const pb::TargetUpdate&)> update_observer;
 

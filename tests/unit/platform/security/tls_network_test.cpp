@@ -283,6 +283,29 @@ TEST_F(TlsNetworkTest, CompletesABurstOfHandshakes) {
   EXPECT_EQ(accepted.size(), 300U);
 }
 
+TEST_F(TlsNetworkTest, ReportsABacklogOnlyWhenAPeerAuthenticatesBehindIt) {
+  constexpr size_t kPeerCount = 400;
+  for (size_t count = 0; count < kPeerCount; ++count) add_manual_client();
+  for (ManualClient& peer : manual_clients) peer.continue_handshake();
+  ASSERT_TRUE(run_until([&] {
+    return std::ranges::none_of(manual_clients,
+                                [](const ManualClient& peer) { return peer.received.empty(); });
+  }));
+  EXPECT_TRUE(connect(*client, listener->get_address()).is_ok());
+  ASSERT_TRUE(run_until([&] { return accepted.size() == 1; }));
+  EXPECT_EQ(server->get_last_backlog_time(), TimePoint::min());
+  std::set<const ManualClient*> complete_peers;
+  ASSERT_TRUE(run_until([&] {
+    for (ManualClient& peer : manual_clients) {
+      if (complete_peers.contains(&peer) || !peer.continue_handshake()) continue;
+      send_plain_mode(peer.session, *peer.stream);
+      complete_peers.insert(&peer);
+    }
+    return accepted.size() == kPeerCount + 1;
+  }));
+  EXPECT_GT(server->get_last_backlog_time(), TimePoint::min());
+}
+
 TEST_F(TlsNetworkTest, RunsHandshakesOffTheThreadOfTheLoop) {
   static std::atomic<int> own_thread_step_count;
   static std::atomic<int> other_thread_step_count;
