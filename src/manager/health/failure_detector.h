@@ -6,6 +6,9 @@
 
 namespace twinblock::manager {
 
+// After this long, the silent targets or nodes are probably gone, and the rest must be allowed to continue.
+constexpr Duration kMaxIsolationTime = 50s;
+
 class FailureDetector {
  public:
   // Drives that have not registered after `startup_timeout` are down.
@@ -33,6 +36,8 @@ class FailureDetector {
   void check_drives();
   // Defers copying and automatic fencing.
   void suspect_self(std::string_view reason);
+  // Unlike suspect_self(), this delays no lock revocation.
+  void extend_suspicion();
 
  private:
   Availability compute_availability(const Drive& drive) const;

@@ -48,6 +48,10 @@ class AttachmentRegistry {
     std::set<AttachmentId> ids;
     TimePoint last_poll_time;
   };
+  struct MassSilence {
+    size_t node_count = 0;
+    TimePoint deadline;
+  };
 
   // Whether neither the manager nor any target has heard from the attachment's node for `limit`.
   bool poll_silence(Attachment& attachment, Duration limit, Duration query_interval);
@@ -59,6 +63,7 @@ class AttachmentRegistry {
   bool have_targets_answered(const Volume& volume, TimePoint query_time);
   void update_abandoned_attachments();
   void mark_unused_attachments();
+  void check_mass_silence(size_t silent_count);
 
   ClusterState& state_;
   FailureDetector& detector_;
@@ -77,7 +82,7 @@ class AttachmentRegistry {
   // For the exclusive attachments that have no session and may be unused: when a replica last reported that.
   std::map<AttachmentId, TimePoint> unused_report_times_;
   uint64_t id_gap_ = 0;
-  bool are_most_nodes_silent_ = false;
+  std::optional<MassSilence> mass_silence_;
 };
 
 // F2: the silence after which the attachment is fenced if it blocks others.

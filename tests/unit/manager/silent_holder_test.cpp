@@ -51,5 +51,21 @@ TEST_F(SilentHolderTest, LockIsRevokedSoonAfterAPauseOfTheManager) {
   EXPECT_THAT(revoked_ids, testing::ElementsAre(*attachment_id));
 }
 
+TEST_F(SilentHolderTest, SilenceOfMostNodesDefersTheirFencesForALimitedTime) {
+  start();
+  for (int number = 1; number <= 4; ++number)
+    ASSERT_TRUE(attach(add_node(fmt::format("node-{}", number)), "SHARED").is_ok());
+  for (StubNode& node : nodes) get_process(node).pause();
+  simulation.run_for(30s);
+  for (int index = 0; index < 3; ++index) get_process(nodes[index]).resume();
+  simulation.run_for(8s);
+  EXPECT_EQ(get_status().attachment_count(), 4);
+  simulation.run_for(12s);
+  EXPECT_EQ(get_status().attachment_count(), 3);
+  for (int index = 0; index < 3; ++index) get_process(nodes[index]).pause();
+  simulation.run_for(70s);
+  EXPECT_EQ(get_status().attachment_count(), 0);
+}
+
 }  // namespace
 }  // namespace twinblock::manager
