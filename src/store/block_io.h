@@ -35,7 +35,8 @@ class BlockIo {
 
   // T2: stores each block for which is_newer(run, stored), with the flags and applied_epoch of the run. Needs
   // no device read for a version above all that the segment holds. Fails with kNoSpace and changes nothing if
-  // the drive is full; runs without data are always accepted. Precondition: the runs and data are validated.
+  // the drive is full; runs without data are always accepted. A kForeground overwrite of a full drive can
+  // fail with kNotReady, and must then be sent again. Precondition: the runs and data are validated.
   virtual Task<Result<WriteOutcome>> write(SegmentId segment, RunSpan runs, ByteSpan data,
                                            WriteClass write_class) = 0;
   // For a batch of kForeground writes that share one wait. Starts the write and returns true, unless it needs

@@ -1,5 +1,8 @@
 #include "store/operation_order.h"
 
+#include <algorithm>
+#include <ranges>
+
 namespace twinblock::store {
 
 IntrusiveList<OperationOrder::Member>& OperationOrder::get_bucket(const std::optional<BlockRange>& range) {
@@ -13,6 +16,19 @@ std::vector<Operation*> OperationOrder::list_operations() const {
   std::vector<Operation*> operations;
   for (const Member& member : operations_) operations.push_back(member.operation);
   return operations;
+}
+
+std::set<const Operation*> OperationOrder::list_awaited_client_writes() const {
+  std::vector<const Operation*> waiters;
+  std::set<const Operation*> writes;
+  for (const Member& member : std::views::reverse(operations_)) {
+    const Operation* operation = member.operation;
+    const auto is_waiting = [&](const Operation* waiter) { return waiter->overlaps(operation->get_range()); };
+    if (operation->is_client_write && std::ranges::none_of(waiters, is_waiting)) continue;
+    waiters.push_back(operation);
+    if (operation->is_client_write) writes.insert(operation);
+  }
+  return writes;
 }
 
 Operation::Operation(OperationOrder& order, Kind kind, std::optional<BlockRange> range)

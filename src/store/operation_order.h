@@ -3,6 +3,7 @@
 
 #include <array>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "base/ids.h"
@@ -20,6 +21,8 @@ class OperationOrder {
 
   bool is_empty() const { return operations_.empty(); }
   std::vector<Operation*> list_operations() const;
+  // The writes of clients for which another kind of operation waits, also through further such writes.
+  std::set<const Operation*> list_awaited_client_writes() const;
 
  private:
   friend class Operation;
@@ -56,6 +59,7 @@ class Operation {
 
   // Set if the metadata of its blocks was found damaged after the operation started.
   bool has_damaged_metadata = false;
+  bool is_client_write = false;
 
  private:
   bool is_blocked_by(const Operation& other) const;

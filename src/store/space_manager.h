@@ -21,7 +21,11 @@ class SpaceManager {
   Task<> wait_for_background_space();
   // For an unsettled overwrite on a full drive. Waits until settles have made room for the versions that it
   // replaces, or else fails with kNoSpace.
-  Task<Status> wait_for_version_capacity(uint64_t block_count);
+  //
+  // Two mirrors can each fill that room with writes that wait on the other. Only a repair ends that, and it
+  // is ordered behind the waiting write. So a write that blocks such an operation while no settle arrives
+  // fails with kNotReady. The others keep their turn, or large writes would starve.
+  Task<Status> wait_for_version_capacity(uint64_t block_count, const Operation& operation);
   // Waits for a checkpoint that includes all entries so far.
   Task<Status> wait_for_checkpoint();
   void request_checkpoint();
@@ -47,6 +51,19 @@ class SpaceManager {
   bool is_awaiting_settles() const { return state_.environment.get_time() - 1s < last_settle_wait_time_; }
 
  private:
+  struct VersionWaiter : AutoUnlinkHook {
+    VersionWaiter(SpaceManager& owner, const Operation& write);
+    VersionWaiter(const VersionWaiter&) = delete;
+    VersionWaiter& operator=(const VersionWaiter&) = delete;
+    ~VersionWaiter();
+
+    IntrusiveList<VersionWaiter>& queue;
+    const Operation& operation;
+    WaitQueue wakeups;
+    bool is_refused = false;
+  };
+
+  void refuse_awaited_writes();
   bool may_use_checkpoint_reserve(const SpaceRequest& request) const;
   bool should_await_repairs(const SpaceRequest& request, TimePoint start_time);
   bool is_tail_above(uint64_t limit_factor, uint64_t slack_bytes = 0) const;
@@ -88,8 +105,8 @@ class SpaceManager {
   TimePoint repair_deadline_ = TimePoint::min();
   uint32_t awaited_zone_count_ = 0;  // The retained zones when repair_deadline_ was set, or 0 after progress.
   int idle_period_count_ = 0;
-  std::array<Semaphore, 3> admission_permits_;  // By SpaceClass.
-  Semaphore version_permit_;
+  std::array<Semaphore, 3> admission_permits_;    // By SpaceClass.
+  IntrusiveList<VersionWaiter> version_waiters_;  // Only the first waits for settles.
   Semaphore merge_permit_{state_.environment, 1};
   WaitQueue settles_;
   WaitQueue checkpoint_requests_;

@@ -114,6 +114,30 @@ TEST_F(VersionListTest, OverwriteBeyondTheReserveWaitsForASettle) {
   EXPECT_TRUE(tasks.is_empty());
 }
 
+TEST_F(VersionListTest, OverwriteThatWaitsForASettleDoesNotBlockItsRepair) {
+  fill_drive();
+  uint32_t block = 0;
+  while (try_write({block, 1, 2, kRunUnsettled}).is_ok()) ++block;
+  settle(0, 1, 2);
+  std::map<uint64_t, ErrorCode> codes;  // By version.
+  const auto write_blocks = [](BlockStore& destination, WriteRequest request, auto& results) -> Task<> {
+    const auto outcome = co_await destination.write(kSegment, to_span(request.runs), request.data, {});
+    results[request.runs[0].version.major] = outcome.get_code();
+  };
+  TaskScope tasks(process);
+  tasks.spawn(write_blocks(*store, {1000, 8, 3, kRunUnsettled}, codes));
+  tasks.spawn(write_blocks(*store, {1100, 8, 4, kRunUnsettled}, codes));
+  tasks.spawn(write_blocks(*store, {1104, 8, 5, kRunUnsettled}, codes));
+  const Duration start_time = simulation.get_elapsed_time();
+  EXPECT_TRUE(has_block(1111, 1));
+  EXPECT_LT(simulation.get_elapsed_time() - start_time, 100ms);
+  EXPECT_EQ(codes, (std::map<uint64_t, ErrorCode>{{4, ErrorCode::kNotReady}, {5, ErrorCode::kNotReady}}));
+
+  settle(0, block, 2);
+  simulation.run_task(tasks.wait_for_all());
+  EXPECT_EQ(codes.at(3), ErrorCode::kOk) << "a write that blocks nothing keeps its turn";
+}
+
 TEST_F(VersionListTest, UnsettledDiscardOfAFullDriveFreesItsSpaceOnlyWithTheSettle) {
   const uint32_t block_count = fill_drive();
   write({0, block_count, 2, kRunUnsettled | kRunZero});
