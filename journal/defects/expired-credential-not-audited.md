@@ -9,7 +9,7 @@
 **Fix.** The verification defers the expiry of the end certificate, and nothing else. The API then reads the identity, answers 401 with the cause, and audits the refusal. The entry has
 no command, so the rate limit applies: an open dashboard polls with an expired token for ever.
 
-**Still open.** The control port refuses an expired certificate inside the TLS layer, which has no path to the audit log. The commands refuse their own expired credential before they connect.
+The control port had the same gap: its TLS layer refused the certificate, and had no path to the audit log. It now reports a refused, proven identity through a callback.
 
 **Cost.** An expired certificate now completes the API's handshake, and can fetch the files that need no authentication.
 

@@ -18,8 +18,12 @@ namespace twinblock {
 // abandoned by its peer (journal/decisions/request-storms.md).
 class HandshakeRunner {
  public:
-  HandshakeRunner(UringEnvironment& environment, OpensslPointer<SSL_CTX> context, Encryption encryption)
-      : environment_(environment), context_(std::move(context)), encryption_(encryption) {}
+  HandshakeRunner(UringEnvironment& environment, OpensslPointer<SSL_CTX> context, Encryption encryption,
+                  RefusalCallback refusal_callback = nullptr)
+      : environment_(environment),
+        context_(std::move(context)),
+        encryption_(encryption),
+        refusal_callback_(std::move(refusal_callback)) {}
 
   // Calls `start_callback`, unless it is null, when the handshake gets its first turn. Precondition:
   // `transport` is a SocketStream.
@@ -38,6 +42,7 @@ class HandshakeRunner {
   UringEnvironment& environment_;
   std::shared_ptr<SSL_CTX> context_;
   Encryption encryption_;
+  RefusalCallback refusal_callback_;
   Semaphore turns_{environment_, kTurnCount};
   bool is_admission_held_ = false;
   IntrusiveList<Waiter> admission_waiters_;

@@ -81,8 +81,10 @@ class TlsListener final : public Listener, private Runnable {
 class TlsNetwork final : public Network {
  public:
   TlsNetwork(UringEnvironment& environment, Network& network, OpensslPointer<SSL_CTX> context,
-             Encryption encryption)
-      : environment_(environment), network_(network), runner_(environment, std::move(context), encryption) {}
+             Encryption encryption, RefusalCallback refusal_callback)
+      : environment_(environment),
+        network_(network),
+        runner_(environment, std::move(context), encryption, std::move(refusal_callback)) {}
 
   Result<std::unique_ptr<Listener>> listen(const std::string& address, AcceptCallback callback) override {
     auto listener = std::make_unique<TlsListener>(environment_, runner_, std::move(callback));
@@ -110,14 +112,16 @@ class TlsNetwork final : public Network {
 }  // namespace
 
 Result<std::unique_ptr<Network>> create_tls_network(UringEnvironment& environment, Network& network,
-                                                    const Credential& credential, Encryption encryption) {
+                                                    const Credential& credential, Encryption encryption,
+                                                    RefusalCallback refusal_callback) {
   if (credential.identity.role == Role::kAnonymous) {
     return make_error(ErrorCode::kPermissionDenied,
                       "the authority's credential only issues other credentials");
   }
   auto context = create_tls_context(credential);
   if (!context.is_ok()) return context.get_status();
-  return std::make_unique<TlsNetwork>(environment, network, std::move(*context), encryption);
+  return std::make_unique<TlsNetwork>(environment, network, std::move(*context), encryption,
+                                      std::move(refusal_callback));
 }
 
 }  // namespace twinblock

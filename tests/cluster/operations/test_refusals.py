@@ -10,7 +10,6 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from frontend_support import Daemon
-from harness.known_issue import expect_defect, known_issue
 from harness.machine import TWINBLOCK, wait_until
 from harness.releases import PREVIOUS_TWINBLOCK, needs_previous_release
 from operations_support import (
@@ -97,7 +96,6 @@ def test_token_of_an_expired_credential_is_refused_and_audited(cluster):
     wait_for_audit_entry(cluster, principal=message.split()[1], message=message)
 
 
-@known_issue("the control port does not audit the refusal of an expired credential")
 def test_control_port_audits_an_expired_certificate(cluster):
     context = create_tls_context(cluster, issue_expired_credential(cluster))
     host, port = get_manager(cluster)["address"].split(":")
@@ -105,9 +103,7 @@ def test_control_port_audits_an_expired_certificate(cluster):
         with contextlib.suppress(ConnectionError, ssl.SSLError):
             connection.sendall(b"E")
             assert connection.recv(1) == b""
-    audit_log = read_audit_log(cluster)
-    with expect_defect():
-        assert "viewer:guest" in audit_log
+    assert "has expired" in wait_for_audit_entry(cluster, principal="viewer:guest")["message"]
 
 
 @needs_previous_release
