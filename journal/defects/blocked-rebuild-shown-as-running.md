@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `test_rebuild_without_a_majority_is_blocked`.
+**Tests.** `test_rebuild_without_a_majority_is_blocked` and `test_rebuild_card_names_the_missing_majority`.

@@ -106,3 +106,16 @@ def test_mistyped_address_keeps_the_token(browser):
         wait_for_text(browser, "#view-error:not([hidden])", expected_text)
     follow_link(browser, "Nodes")
     wait_for_text(browser, "#list-title", "Nodes")
+
+
+def test_rebuild_card_names_the_missing_majority(start_cluster):
+    cluster = start_cluster(targets=3)
+    cluster.create_volume("data", "4M", copies=3)
+    cluster.pause("target-1", "target-2")
+    cluster.kill("target-1", "target-2")
+    wait_for_problem(cluster, "no_quorum")
+    with open_browser(cluster) as browser:
+        browser.get(cluster.run_json("cluster", "dashboard")["url"])
+        wait_for_text(browser, "#rebuild", "blocked")
+        wait_for_text(browser, "#rebuild-detail", "majority")
+        assert "being rebuilt" not in read_texts(browser, "#problems")[0]
