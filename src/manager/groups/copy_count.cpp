@@ -13,7 +13,9 @@ uint32_t get_requested_copy_count(const Group& group) {
 }
 
 std::optional<uint32_t> find_new_copy_count(const Group& group) {
-  const uint32_t copy_count = get_requested_copy_count(group);
+  // An empty group is reused only with its own count, so it returns to the one that new volumes asked for.
+  const bool is_unused = group.volumes.empty() && !group.stored->is_set_aside;
+  const uint32_t copy_count = is_unused ? group.stored->initial_copy_count : get_requested_copy_count(group);
   const uint32_t active_count = group.get_active().copy_count();
   if (copy_count == 0 || copy_count == active_count || group.needs_epoch() || !group.acknowledges_writes() ||
       group.stored->move_source != nullptr || group.stored->is_unproven ||

@@ -9,7 +9,8 @@ namespace twinblock::manager {
 
 // The highest count that a volume of the group asks for, or 0 without volumes.
 uint32_t get_requested_copy_count(const Group& group);
-// Has a value if the volumes of the group ask for another count, and the group is stable enough to change it.
+// Has a value if the volumes of the group ask for another count, or it is empty and has had another, and it
+// is stable enough to change it.
 std::optional<uint32_t> find_new_copy_count(const Group& group);
 
 struct CopyBytes {

@@ -10,7 +10,6 @@ namespace {
 
 // A drive is filling if it is above kMinFillThreshold, and exceeds the mean used fraction by
 // kFillToleranceShare of the mean free fraction, and at least by kMinFillTolerance.
-constexpr double kMinFillThreshold = 0.6;
 constexpr double kFillToleranceShare = 0.25;
 constexpr double kMinFillTolerance = 0.02;
 // A rebalance waits this long for a drive that has become unusable during it.
@@ -241,7 +240,10 @@ Drive* ReplicaMover::choose_relief_destination(Group& group, const Drive& source
   const double fraction = get_projected_fraction(source);
   if (group.used_bytes == 0 || fraction <= fill_threshold) return nullptr;
   // Only a drive that may fill up justifies a wider stripe or affinity.
-  if (fraction <= kMinFillThreshold && list_inseparable_groups(state_, group).size() > 1) return nullptr;
+  if (fraction <= kMinFillThreshold &&
+      (list_inseparable_groups(state_, group).size() > 1 ||
+       would_split_position(state_, placement_.get_capacity(), {&group}, source)))
+    return nullptr;
   const double half_group_fraction = get_projected_fraction(source, group.used_bytes / 2) - fraction;
   Drive* destination = placement_.choose_emptier_destination(group, source, fraction - half_group_fraction);
   if (destination != nullptr && fraction <= kMinFillThreshold &&

@@ -259,6 +259,7 @@ class ExtentBuilder {
 
   Group* create_group(const DriveList& members) {
     Group& group = state_.add_group(GroupId{++last_group_id_}, copy_count_);
+    state_.edit_group(group).initial_copy_count = copy_count_;
     std::vector<Group::DriveAllocation> allocations;
     for (Drive* drive : members) {
       state_.add_assignment(group, *drive);

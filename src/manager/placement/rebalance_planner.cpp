@@ -22,6 +22,19 @@ double count_groups_on(const Volume& volume, const Target& target) {
   }));
 }
 
+// A larger position may have been split for lack of space.
+std::vector<Group*> list_unitable_peers(ClusterState& state, const Group& group,
+                                        const PoolCapacity& capacity) {
+  return list_position_peers(state, group, capacity.get_group_limit_bytes() * kGroupsPerDrive / 2);
+}
+
+void add_further_groups(const BalanceMove& move, DestinationFilter& filter) {
+  for (const Group* member : std::span(move.groups).subspan(1)) {
+    filter.provisioned_bytes += member->provisioned_bytes;
+    filter.used_bytes += member->used_bytes;
+  }
+}
+
 }  // namespace
 
 std::vector<Group*> list_movable_groups(const Drive& source) {
@@ -38,6 +51,15 @@ std::vector<Group*> list_movable_groups(const Drive& source) {
 bool can_start_move(const ClusterState& state, const Group& group, const Drive& source) {
   return group.stored->move_source == nullptr && !state.incomplete_groups.contains(group.get_id()) &&
          group.is_serving() && !holds_last_damaged_copy(group, source);
+}
+
+bool would_split_position(ClusterState& state, const PoolCapacity& capacity,
+                          const std::vector<Group*>& moved_groups, const Drive& source) {
+  return std::ranges::any_of(moved_groups, [&](const Group* group) {
+    return std::ranges::any_of(list_unitable_peers(state, *group, capacity), [&](const Group* peer) {
+      return is_allocated_on(*peer, source) && std::ranges::count(moved_groups, peer) == 0;
+    });
+  });
 }
 
 double get_mean_load(const ClusterState& state) {
@@ -93,11 +115,46 @@ std::optional<double> RebalancePlanner::compute_move_cost(const Group& group, co
   return cost + concentrated_fraction / kMaxConcentratedFraction;
 }
 
+std::optional<BalanceMove> RebalancePlanner::choose_reuniting_move(Group& group, const Drive& source) const {
+  const PoolCapacity& capacity = placement_.get_capacity();
+  const auto is_on_source = [&](const Group* peer) { return is_allocated_on(*peer, source); };
+  if (std::ranges::all_of(list_unitable_peers(state_, group, capacity), is_on_source)) return std::nullopt;
+  BalanceMove move{.groups = list_inseparable_groups(state_, group)};
+  const Group* anchor = &group;
+  for (const Group* member : move.groups) {
+    if (!can_start_move(state_, *member, source)) return std::nullopt;
+    for (const Group* peer : list_unitable_peers(state_, *member, capacity)) {
+      if (peer->get_id() < anchor->get_id()) anchor = peer;
+    }
+  }
+  if (is_on_source(anchor) || would_split_position(state_, capacity, move.groups, source))
+    return std::nullopt;
+  DestinationFilter filter = make_move_filter(group, source);
+  add_further_groups(move, filter);
+  filter.max_provisioned_fraction =
+      capacity.make_column_filter(0, group.get_active().copy_count()).max_provisioned_fraction;
+  filter.max_used_fraction = std::max(fill_threshold_, kMinFillThreshold);
+  for (Drive* drive : list_allocated_drives(*anchor)) {
+    move.destination = drive;
+    if (!is_allocated_on(group, *drive) && filter.accepts_drive(*drive, state_.get_time()) &&
+        accepts_all_groups(move, source))
+      return move;
+  }
+  return std::nullopt;
+}
+
+bool RebalancePlanner::accepts_all_groups(const BalanceMove& move, const Drive& source) const {
+  return std::ranges::all_of(move.groups, [&](const Group* member) {
+    return make_move_filter(*member, source).accepts_drive(*move.destination, state_.get_time());
+  });
+}
+
 std::optional<BalanceMove> RebalancePlanner::choose_move(const Drive& source) const {
   const double max_difference = source.load_key->first - state_.placeable_drives.begin()->first.first;
   std::optional<BalanceMove> best_move;
   std::pair<bool, double> best_rank;
   for (Group* group : list_movable_groups(source)) {
+    if (std::optional<BalanceMove> move = choose_reuniting_move(*group, source)) return move;
     const uint32_t copy_count = group->get_active().copy_count();
     const bool shares_rack = shares_rack_with_mirror(*group, source) &&
                              placement_.can_use_more_racks(*group) &&
@@ -109,10 +166,7 @@ std::optional<BalanceMove> RebalancePlanner::choose_move(const Drive& source) co
                              [&](const Group* member) { return can_start_move(state_, *member, source); }))
       continue;
     DestinationFilter filter = make_move_filter(*group, source);
-    for (const Group* member : std::span(move.groups).subspan(1)) {
-      filter.provisioned_bytes += member->provisioned_bytes;
-      filter.used_bytes += member->used_bytes;
-    }
+    add_further_groups(move, filter);
     if (shares_rack) {
       // A small rack would otherwise fill up, and leave no reserve for a rebuild or drain.
       filter.max_provisioned_fraction =
@@ -124,12 +178,11 @@ std::optional<BalanceMove> RebalancePlanner::choose_move(const Drive& source) co
       };
     }
     move.destination = placement_.choose_copy_destination(*group, filter);
-    const auto accepts_destination = [&](const Group* member) {
-      return make_move_filter(*member, source).accepts_drive(*move.destination, state_.get_time());
-    };
-    if (move.destination == nullptr || !std::ranges::all_of(move.groups, accepts_destination)) continue;
+    if (move.destination == nullptr || !accepts_all_groups(move, source)) continue;
     if (shares_rack) return move;
-    if (placement_.is_outside_affinity(*group, *move.destination)) continue;
+    if (placement_.is_outside_affinity(*group, *move.destination) ||
+        would_split_position(state_, placement_.get_capacity(), move.groups, source))
+      continue;
     const std::optional<double> cost = compute_move_cost(*group, source, *move.destination);
     if (!cost) continue;
     const std::pair rank(move.destination->incoming_copy_count >= kMaxMovesPerDrive,

@@ -8,6 +8,8 @@ namespace twinblock::manager {
 constexpr uint32_t kMaxMovesPerDrive = 2;
 // Rebalancing leaves differences below this fraction of the mean load.
 constexpr double kBalanceTolerance = 0.05;
+// A drive whose used fraction is below this is not filling, so no move from it widens a stripe or affinity.
+constexpr double kMinFillThreshold = 0.6;
 
 struct BalanceMove {
   std::vector<Group*> groups;  // See list_inseparable_groups().
@@ -17,6 +19,9 @@ struct BalanceMove {
 // The groups with data on `source`. Largest first, because small groups fit in the space that remains.
 std::vector<Group*> list_movable_groups(const Drive& source);
 bool can_start_move(const ClusterState& state, const Group& group, const Drive& source);
+// Whether `source` also has a group of the same stripe position that is not in `moved_groups`.
+bool would_split_position(ClusterState& state, const PoolCapacity& capacity,
+                          const std::vector<Group*>& moved_groups, const Drive& source);
 // Of the provisioned fractions of the placeable drives.
 double get_mean_load(const ClusterState& state);
 
@@ -26,7 +31,8 @@ class RebalancePlanner {
   RebalancePlanner(ClusterState& state, Placement& placement, double fill_threshold);
 
   // Of the moves from `source` that improve the balance, the one that concentrates volumes least. Each lowers
-  // the sum of the squared loads or the number of shared racks, so a rebalance ends.
+  // the number of shared racks, else the drives of a stripe position, else the sum of the squared loads, so a
+  // rebalance ends.
   std::optional<BalanceMove> choose_move(const Drive& source) const;
   // Describes an imbalance that no move can correct. Empty if there is none.
   std::string find_obstacle() const;
@@ -35,6 +41,9 @@ class RebalancePlanner {
   double get_load(const Drive& drive, uint64_t size_bytes) const;
   bool improves_balance(const Drive& source, const Drive& destination, uint64_t size_bytes) const;
   DestinationFilter make_move_filter(const Group& group, const Drive& source) const;
+  bool accepts_all_groups(const BalanceMove& move, const Drive& source) const;
+  // Moves a part of a split stripe position to a drive of the part with the lowest group id.
+  std::optional<BalanceMove> choose_reuniting_move(Group& group, const Drive& source) const;
   // Empty if the move would give the destination far more than its share of the group's volumes.
   std::optional<double> compute_move_cost(const Group& group, const Drive& source,
                                           const Drive& destination) const;

@@ -32,7 +32,6 @@ std::vector<const Volume*> sample_volumes(const Group& group) {
 
 std::vector<Group*> list_position_groups(ClusterState& state, const Volume& volume, const Group& group,
                                          const DriveList& drives) {
-  TWINBLOCK_CHECK(!drives.empty());
   const auto& extents = volume.get_record().extents();
   const auto width = static_cast<int>(get_stripe_width(state, volume.get_record()));
   int position = 0;
@@ -66,6 +65,18 @@ std::vector<Group*> list_inseparable_groups(ClusterState& state, Group& group) {
     }
   }
   return groups;
+}
+
+std::vector<Group*> list_position_peers(ClusterState& state, const Group& group,
+                                        uint64_t max_position_bytes) {
+  std::vector<Group*> peers;
+  for (const auto& [id, volume] : group.volumes) {
+    const pb::VolumeRecord& record = volume->get_record();
+    if (record.stripe_width() == 0 || record.size_bytes() / record.stripe_width() > max_position_bytes)
+      continue;
+    std::ranges::copy(list_position_groups(state, *volume, group, {}), std::back_inserter(peers));
+  }
+  return peers;
 }
 
 }  // namespace twinblock::manager

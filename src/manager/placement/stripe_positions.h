@@ -17,10 +17,12 @@ bool is_allocated_on(const Group& group, const DriveList& drives);
 std::vector<const Volume*> sample_volumes(const Group& group);
 
 // The other groups on all of `drives` that share a stripe position of `volume` with `group`.
-// Precondition: `drives` is not empty.
 std::vector<Group*> list_position_groups(ClusterState& state, const Volume& volume, const Group& group,
                                          const DriveList& drives);
 // `group`, and the groups that must move with it to keep the stripe widths that users have set.
 std::vector<Group*> list_inseparable_groups(ClusterState& state, Group& group);
+// The groups, on any drives, that share a stripe position with `group` in a volume whose width was set.
+// Omits the positions that are larger than `max_position_bytes`.
+std::vector<Group*> list_position_peers(ClusterState& state, const Group& group, uint64_t max_position_bytes);
 
 }  // namespace twinblock::manager

@@ -1,6 +1,4 @@
 // The drives that receive replicas when a target has several, and the racks and targets that a group keeps.
-#include <gtest/gtest-spi.h>
-
 #include "protocol/group_record.h"
 #include "unit/manager/layout_fixture.h"
 
@@ -209,12 +207,16 @@ TEST_F(ReplicaDestinationTest, CyclesWithAChangedCopyCountReuseTheirGroups) {
       const std::string name = create_volumes(1, 64 * kMiB, fmt::format("copy_count: {}", copy_count))[0];
       EXPECT_OK(set_copy_count(name, 5 - copy_count));
       simulation.run_for(3s);
+      if (cycle % 4 == 0) {
+        crash_manager(0);
+        start_manager_process(0);
+        simulation.run_for(20s);
+      }
       expect_admin(fmt::format("delete_volume {{ name: '{}' }}", name));
       simulation.run_for(1s);
     }
   }
-  const size_t group_count = count_groups();
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(group_count, 64), "group_count");
+  EXPECT_LE(count_groups(), 64);
 }
 
 TEST_F(ReplicaDestinationTest, RebalanceReunitesAStripePosition) {
@@ -235,8 +237,7 @@ TEST_F(ReplicaDestinationTest, RebalanceReunitesAStripePosition) {
   ASSERT_TRUE(wait_for_health("ok"));
   ASSERT_EQ(get_layout(names).drive_group_counts.size(), 3);
   run_rebalance();
-  const size_t drive_count = get_layout(names).drive_group_counts.size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(drive_count, 2), "drive_count");
+  EXPECT_EQ(get_layout(names).drive_group_counts.size(), 2);
 }
 
 }  // namespace
