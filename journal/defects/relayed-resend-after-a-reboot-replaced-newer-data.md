@@ -11,10 +11,15 @@ outlives the reboot too.
 **Fix.** Before a possible relay's first write, the daemon saves that the export has one. Such an export fails after a reboot if it is writable, and the reboot lifts no
 restriction that it has left. The state of an earlier release counts as having had a relay.
 
-**Not fixed.** A state directory in `/run`, which is the default. The reboot removes it, and the next attach gets the old name. Only the manager or another directory could keep
-the restrictions. A second directory would be hidden state that outlasts the removal of the first. The manager would need a record for each node and volume, which a detach
-with an interrupted client must also set.
+The default state directory is in `/run`, which the reboot empties. So the daemon also keeps, in a persistent directory, the restrictions that a power loss would leave for
+its relayed exports. It reads that file only after a change of the boot id, so that it is no hidden state for someone who deletes the state directory.
 
-**Cost.** One synced save for each export with a relay. After a power loss, that export needs a new attach, and gets a new name.
+**Rejected.** Moving the whole state to a disk: the mapped write records would be written back continuously. A record in the manager would also serve a diskless node, but needs
+an entry for each node and volume, which a detach with an interrupted client must set too.
 
-**Test.** `tests/cluster/frontend/test_reboot.py`.
+**Not fixed.** A machine without a writable persistent directory. The daemon warns there; refusing its relays would fail plain use.
+
+**Cost.** Two synced saves for each export with a relay. After a power loss, that export needs a new attach, and gets a new name. The name stays restricted through reboots
+until `--forget-nbd-clients`.
+
+**Tests.** `tests/cluster/frontend/test_resend_after_reboot.py`. The tester's test of a state in `/run` now also changes the boot id, as a reboot does.

@@ -8,6 +8,8 @@
 
 **Fix.** Such a peer counts as Linux if `/sys/block/nbd*/pid` has its process id. That also corrects a connection that 1.2.0 has inherited.
 
+**Not fixed.** `nbd-client -nonetlink`, whose child starts the device, so that nothing links the device to the peer. `tests/guest/test_upgraded_nbd_client.py` is its expected failure.
+
 **Cost.** None.
 
 **Test.** `test_connection_that_an_exited_nbd_client_has_given_to_the_kernel_stays_direct` in `tests/cluster/frontend/test_daemon_upgrade.py`, which imitates that file.

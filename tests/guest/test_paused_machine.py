@@ -2,6 +2,8 @@
 
 import time
 
+import pytest
+
 from harness.known_issue import expect_defect, known_issue
 from nvme_queue_support import HOST_NQN, NvmeQueue, connect_queues, serve_nvme
 
@@ -19,6 +21,7 @@ def run_monitor_command(node, command):
     time.sleep(1)
 
 
+@pytest.mark.extended
 @known_issue("the expiry of an NVMe controller depends on the daemon's own clock")
 def test_expired_controller_starts_no_write_after_a_pause_of_the_machine(cluster, node):
     cluster.create_volume("volume", "16M", fence_timeout="5m")

@@ -2,12 +2,14 @@
 
 import shutil
 
+import pytest
+
 from harness.known_issue import expect_defect, known_issue
 from harness.releases import PREVIOUS_TWINBLOCK, needs_previous_release
 
 pytestmark = needs_previous_release
 
-# Like nbd-client, the process that connects passes the socket to the kernel, and exits.
+# As in `nbd-client -nonetlink`, the process that connects exits, and its child starts the device.
 CONNECT_PROGRAM = """
 import fcntl, os, socket, struct
 SET_SOCKET, SET_BLOCK_SIZE, RUN_DEVICE, SET_BLOCK_COUNT = 0xAB00, 0xAB01, 0xAB03, 0xAB07
@@ -26,7 +28,8 @@ if os.fork() == 0:
 """
 
 
-@known_issue("an upgrade classifies a peer whose process has exited as a shared nbdkit")
+@pytest.mark.extended
+@known_issue("an upgrade takes an exited peer for a shared nbdkit if another process has started its device")
 def test_completed_write_can_be_repeated_after_an_upgrade_and_a_crash(cluster, node):
     cluster.create_volume("volume", "16M")
     shutil.copy(PREVIOUS_TWINBLOCK, node.exchange_directory / "previous")

@@ -7,6 +7,7 @@
 #include <random>
 
 #include "frontend/daemon/local_devices.h"
+#include "frontend/daemon/remote_restrictions.h"
 #include "frontend/daemon/saved_state.h"
 #include "frontend/daemon/write_record_file.h"
 #include "frontend/nbd/nbd_device.h"
@@ -32,8 +33,11 @@ struct FilteredListener final : Listener {
 
 class LinuxPlatform final : public DaemonPlatform {
  public:
-  LinuxPlatform(UringEnvironment& environment, std::filesystem::path state_directory)
-      : environment_(environment), state_directory_(std::move(state_directory)) {}
+  LinuxPlatform(UringEnvironment& environment, std::filesystem::path state_directory,
+                const std::string& nbd_socket_path)
+      : environment_(environment),
+        state_directory_(std::move(state_directory)),
+        remote_restrictions_(nbd_socket_path) {}
 
   Result<std::unique_ptr<Listener>> listen(const std::string& address,
                                            Network::AcceptCallback callback) override {
@@ -64,8 +68,14 @@ class LinuxPlatform final : public DaemonPlatform {
 
   bool is_from_earlier_boot(const pb::DaemonState& state) const override { return has_rebooted_since(state); }
 
+  Status load_remote_restrictions(pb::DaemonState& state) const override {
+    return state_directory_.empty() ? Status() : remote_restrictions_.load_restrictions(state);
+  }
+
   Status save_state(const pb::DaemonState& state) override {
-    return state_directory_.empty() ? Status() : write_state_file(state_directory_, state);
+    if (state_directory_.empty()) return {};
+    remote_restrictions_.save_restrictions(state);
+    return write_state_file(state_directory_, state);
   }
 
   Status save_state_without_reserve(const pb::DaemonState& state) override {
@@ -126,13 +136,15 @@ class LinuxPlatform final : public DaemonPlatform {
 
   UringEnvironment& environment_;
   std::filesystem::path state_directory_;
+  RemoteRestrictions remote_restrictions_;
 };
 
 }  // namespace
 
 std::unique_ptr<DaemonPlatform> create_linux_platform(UringEnvironment& environment,
-                                                      std::filesystem::path state_directory) {
-  return std::make_unique<LinuxPlatform>(environment, std::move(state_directory));
+                                                      std::filesystem::path state_directory,
+                                                      const std::string& nbd_socket_path) {
+  return std::make_unique<LinuxPlatform>(environment, std::move(state_directory), nbd_socket_path);
 }
 
 }  // namespace twinblock

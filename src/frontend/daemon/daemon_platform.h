@@ -34,6 +34,8 @@ class DaemonPlatform {
   // Creates a socket file with no listener, as a crash leaves one.
   virtual void create_socket_file(const std::string& path) = 0;
   virtual bool is_from_earlier_boot(const pb::DaemonState& /*state*/) const { return false; }
+  // See RemoteRestrictions.
+  virtual Status load_remote_restrictions(pb::DaemonState& /*state*/) const { return {}; }
   // The state outlives a crash of the process, but not a reboot.
   virtual Status save_state(const pb::DaemonState& state) = 0;
   // Unlike save_state(), it fails on a full file system.
@@ -61,6 +63,7 @@ class DaemonPlatform {
 
 // Saves no state if `state_directory` is empty.
 std::unique_ptr<DaemonPlatform> create_linux_platform(UringEnvironment& environment,
-                                                      std::filesystem::path state_directory);
+                                                      std::filesystem::path state_directory,
+                                                      const std::string& nbd_socket_path);
 
 }  // namespace twinblock

@@ -12,7 +12,7 @@
 namespace twinblock {
 
 // frontend.proto marks the fields that each version has added.
-constexpr uint32_t kDaemonStateVersion = 3;
+constexpr uint32_t kDaemonStateVersion = 4;
 
 // $TWINBLOCK_STATE_DIRECTORY; else /run/twinblock for root, and $XDG_RUNTIME_DIR/twinblock for others.
 std::filesystem::path get_default_state_directory();
@@ -24,6 +24,9 @@ Result<FileDescriptor> lock_state_directory(const std::filesystem::path& state_d
 Status write_state_file(const std::filesystem::path& state_directory, const pb::DaemonState& state,
                         bool may_use_reserve = true);
 
+std::string read_boot_id();
+// Returns an empty state if there is no such file.
+Result<pb::DaemonState> read_state_file(const std::filesystem::path& path);
 bool has_rebooted_since(const pb::DaemonState& state);
 // Returns the state of a planned restart, else that in `state_directory`, which may be empty, else an empty
 // state. Call it before starting any thread.

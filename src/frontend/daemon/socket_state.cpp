@@ -117,6 +117,7 @@ Status select_resumed_state(const DaemonOptions& options, DaemonPlatform& platfo
   if (!state.is_drained()) {
     if (is_rule_enabled(ProtocolRule::kF3SocketOwner))
       TWINBLOCK_RETURN_IF_ERROR(check_socket_owner(options, platform, state));
+    if (!options.forgets_nbd_clients) TWINBLOCK_RETURN_IF_ERROR(platform.load_remote_restrictions(state));
     const bool are_clients_stopped =
         options.forgets_nbd_clients ||
         (platform.is_from_earlier_boot(state) && !state.nbd_socket_path().empty() &&

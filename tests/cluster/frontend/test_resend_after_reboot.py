@@ -8,18 +8,16 @@ import nbd
 import pytest
 
 from frontend_support import Daemon, connect_nbd
-from harness.known_issue import expect_defect, known_issue
 from pipelined_nbd_support import NEW_BLOCK, OLD_BLOCK, PipelinedNbdClient
 from resend_support import read_and_overwrite, start_proxy
 
 
 def replace_saved_boot_id(daemon):
-    state_path = daemon.state_directory / "exports.state"
     boot_id = Path("/proc/sys/kernel/random/boot_id").read_bytes().strip()
-    state_path.write_bytes(state_path.read_bytes().replace(boot_id, b"0" * len(boot_id)))
+    for path in daemon.cluster.work_directory.glob("*/*.state"):
+        path.write_bytes(path.read_bytes().replace(boot_id, b"0" * len(boot_id)))
 
 
-@known_issue("a reboot loses the write records, and the next writable NBD export has the same name")
 @pytest.mark.parametrize("state_medium", ["disk", "tmpfs"])
 def test_relayed_resend_after_a_power_loss_replaces_no_write(cluster, state_medium):
     daemon = Daemon(cluster)
@@ -37,9 +35,9 @@ def test_relayed_resend_after_a_power_loss_replaces_no_write(cluster, state_medi
 
     daemon.process.kill()
     relay.kill()
+    replace_saved_boot_id(daemon)
     if state_medium == "disk":
         records_path.write_bytes(durable_records)  # The daemon does not sync this file.
-        replace_saved_boot_id(daemon)
         daemon.start()
     else:
         shutil.rmtree(daemon.state_directory)
@@ -50,5 +48,54 @@ def test_relayed_resend_after_a_power_loss_replaces_no_write(cluster, state_medi
     with contextlib.suppress(nbd.Error):
         connect_nbd(f"nbd+unix:///volume?socket={relay_path}").pwrite(OLD_BLOCK, 0)
     block = connect_nbd(reader.get_uri()).pread(len(NEW_BLOCK), 0)
-    with expect_defect():
-        assert block == NEW_BLOCK
+    assert block == NEW_BLOCK
+
+
+@pytest.mark.parametrize("removes_socket", [False, True])
+@pytest.mark.parametrize("stops_daemon", [False, True])
+@pytest.mark.parametrize("peer_policy", ["direct", "relay"])
+def test_client_of_a_relay_reaches_no_writable_export(cluster, peer_policy, stops_daemon, removes_socket):
+    daemon = Daemon(cluster, extra_arguments=["--nbd-peers", peer_policy])
+    daemon.attach(cluster.create_volume("volume"))
+    client = PipelinedNbdClient(daemon.socket_path)
+    assert client.write_bytes(OLD_BLOCK) == 0
+    if stops_daemon:
+        assert daemon.process.terminate() == 0
+    else:
+        daemon.process.kill()
+    replace_saved_boot_id(daemon)
+    if removes_socket:
+        daemon.socket_path.unlink()
+    daemon.start()
+
+    resumes = peer_policy == "direct" and not stops_daemon
+    assert [export["state"] for export in daemon.get_exports().values()] == (
+        [] if stops_daemon else ["ok" if resumes else "failed"]
+    )
+    export = daemon.get_exports()["volume"] if resumes else daemon.attach("volume")
+    assert (export["nbd_export"] == "volume") == (resumes or (peer_policy == "direct" and removes_socket))
+
+
+def reboot_without_state(daemon):
+    replace_saved_boot_id(daemon)
+    shutil.rmtree(daemon.state_directory)
+    daemon.socket_path.unlink(missing_ok=True)
+    daemon.start()
+
+
+@pytest.mark.parametrize("peer_policy, disconnects", [("direct", False), ("relay", True), ("relay", False)])
+def test_only_an_interrupted_relay_restricts_a_name_through_reboots(cluster, peer_policy, disconnects):
+    daemon = Daemon(cluster, extra_arguments=["--nbd-peers", peer_policy])
+    daemon.attach(cluster.create_volume("volume"))
+    handle = connect_nbd(daemon.get_uri("volume"))
+    if disconnects:
+        handle.shutdown()
+    for _ in range(2):
+        assert daemon.process.terminate() == 0
+        reboot_without_state(daemon)
+        assert (daemon.attach("volume")["nbd_export"] == "volume") == (peer_policy == "direct" or disconnects)
+    assert daemon.process.terminate() == 0
+    daemon.extra_arguments = ["--forget-nbd-clients"]
+    reboot_without_state(daemon)
+    assert daemon.attach("volume")["nbd_export"] == "volume"
+    assert list(cluster.work_directory.glob("persistent/*")) == []

@@ -19,13 +19,13 @@ def install_state(cluster, name):
     return path
 
 
-@pytest.mark.parametrize("release", ["1.0.0", "7ba0b0d", "1.1.0", "1.2.0"])
+@pytest.mark.parametrize("release", ["1.0.0", "7ba0b0d", "1.1.0", "1.2.0", "1.3.0"])
 def test_daemon_starts_with_the_state_of_a_stopped_one(cluster, release):
     install_state(cluster, f"{release}-stopped")
     assert Daemon(cluster).attach(cluster.create_volume("volume"))["state"] == "ok"
 
 
-@pytest.mark.parametrize("release", ["1.1.0", "1.2.0"])
+@pytest.mark.parametrize("release", ["1.1.0", "1.2.0", "1.3.0"])
 def test_daemon_reads_the_export_of_a_killed_one(cluster, release):
     install_state(cluster, f"{release}-killed")
     export = Daemon(cluster).get_exports()["volume"]
