@@ -100,6 +100,10 @@ async function loadSlowRequests(view, parameters) {
 
 const fetchVolume = (name) => fetchJson(`volumes/${encodeURIComponent(name)}`);
 
+function describeRetention({ requires_manual_purge: requiresPurge, remaining_retention_seconds: seconds }) {
+  return requiresPurge ? "retained until it is purged" : `retained for another ${formatDuration(seconds)}`;
+}
+
 function describeVolume(volume) {
   const targets = new Set(volume.groups.flatMap((group) => group.replicas.map((replica) => replica.target)));
   return {
@@ -123,7 +127,7 @@ async function loadVolume(view, parameters) {
     Space: [`${formatUsedSize(summary)} used of ${formatSize(summary.size_bytes)}`],
     Copies: [String(summary.copy_count)],
     Labels: summary.labels,
-    ...(volume ? describeVolume(volume) : { Deleted: [`retained for another ${formatDuration(summary.remaining_retention_seconds)}`] }),
+    ...(volume ? describeVolume(volume) : { Deleted: [describeRetention(summary)] }),
   };
   const previousName = parameters.name?.split("~")[0];
   const isRenamed = previousName && previousName !== summary.name.split("~")[0];
