@@ -11,8 +11,8 @@ The owner fixed the batch at the grant. The holder later adopted the newer versi
 
 ## Fix
 
-The same as for [the addition after a fence](addition-after-fence.md). The holder picks the batch after it has read its base, from the requests that
-have not returned. Its version orders directly after that base, so a write that follows a member's error supersedes it.
+The same as for [the addition after a fence](addition-after-fence.md). The leader applies only the members that have not returned when it has read
+its base. Its version orders directly after that base, so a write that follows a member's error supersedes it.
 
 ## What failed
 

@@ -12,12 +12,13 @@ the writer's attachment, so the fence of a member stopped nothing. The manual li
 
 ## Fix
 
-Targets no longer combine. A shared attachment's additions wait at its local block lock, and the holder adds those of its own queue that are still
-waiting when it has read the block. A write therefore carries the effects of one attachment only. Nodes of 1.2.0 still send their addends, which a
-target ignores, as one of 1.1.0 does.
+The node combines, in `AdditionBatches`: one addition of a thread locks the block, and also applies those of that thread which waited before its
+lock request and still wait. A write therefore carries the effects of one attachment only. For
+[nodes of 1.2.0](additions-of-previous-nodes.md), the owner combines only the requests of one attachment and connection.
 
 ## What failed
 
+- The first form, in the local block lock, [lost additions](addition-after-reset.md) and [collapsed after an outage](additions-after-outage.md).
 - Delaying the fence until each batch with that member has ended is unsound: a restarted owner forgets the batch, and L4 completes the write through
   the mirror's lock.
 - Combining only one attachment's requests on the target leaves [the addition that outlasts its error](addition-after-error.md).

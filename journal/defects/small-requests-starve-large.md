@@ -21,4 +21,5 @@ class goes first.
 
 ## Cost
 
-Beside large IO, small discards have half of the window instead of nearly all. A contended grant scans the groups that have waiters.
+Beside large IO, small discards have half of the window instead of nearly all: on a saturated link, a tester counted 5,673 where 1.2.0 completed
+82,596. A contended grant scans the groups that have waiters.

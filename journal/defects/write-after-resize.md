@@ -17,7 +17,7 @@ releases, the manager also publishes a size only while all new groups serve.
 
 ## What failed
 
-The first three versions of the test passed without the fix. With one group per volume, the new extent probably got a new group, which the manager
+The first three versions of the test passed without the fix. With one group per volume, the new extent got a new group, which the manager
 does wait for. The defect needs an extent that reuses groups.
 
 ## Test

@@ -1,5 +1,7 @@
 #include "client/io/chunk_window.h"
 
+#include <array>
+
 #include "base/check.h"
 
 namespace twinblock {
@@ -71,13 +73,18 @@ ChunkWindow::Request* ChunkWindow::find_admissible_request() const {
   Request* large_request = nullptr;
   for (const GroupId group_id : waiting_group_ids_) {
     const GroupWindow& group = groups_.at(group_id);
-    Request* const request =
-        group.units.select_request(find_oldest(group.small_requests),
-                                   group.admits_large_chunk() ? find_oldest(group.large_requests) : nullptr);
-    if (request == nullptr || request->unit_count > group.units.free_count) continue;
-    if (group.is_stalled()) return request;
-    Request*& oldest = request->priority.is_small ? small_request : large_request;
-    if (oldest == nullptr || request->priority.rank < oldest->priority.rank) oldest = request;
+    const std::array oldest_requests = {
+        find_oldest(group.small_requests),
+        group.admits_large_chunk() ? find_oldest(group.large_requests) : nullptr};
+    // The group's turn reserves its own units. While it has enough, both classes compete for the common ones.
+    Request* const next_request = group.units.select_request(oldest_requests[0], oldest_requests[1]);
+    if (next_request == nullptr || next_request->unit_count > group.units.free_count) continue;
+    if (group.is_stalled()) return next_request;
+    for (Request* const request : oldest_requests) {
+      if (request == nullptr || request->unit_count > group.units.free_count) continue;
+      Request*& oldest = request->priority.is_small ? small_request : large_request;
+      if (oldest == nullptr || request->priority.rank < oldest->priority.rank) oldest = request;
+    }
   }
   Request* const request = common_units_.select_request(small_request, large_request);
   return request != nullptr && request->unit_count <= common_units_.free_count ? request : nullptr;

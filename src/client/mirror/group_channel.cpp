@@ -183,12 +183,24 @@ Task<Status> GroupChannel::write_exclusively(const IoContext& io, BlockRange ran
   }
 }
 
+Task<Status> GroupChannel::combine_addition(const IoContext& io, BlockUpdate update) {
+  AdditionBatches::Member member(addition_batches_, io, update);
+  if (std::optional<Status> result = co_await member.wait_for_turn()) co_return std::move(*result);
+  co_await sleep_for(io.get_environment(), 0s);  // The rest of a burst joins the batch.
+  LocalBlockLocks::Lock local_lock(writes_.local_locks, io, update.range, true, &update);
+  TWINBLOCK_CO_RETURN_IF_ERROR(co_await local_lock.wait_for_grant());
+  const Status status = co_await locked_writer_.update_block(io, update, &member);
+  member.complete_batch(status);
+  co_return status;
+}
+
 Task<Status> GroupChannel::update_block(const IoContext& io, BlockUpdate update) {
+  if (update.allows_gaps() && !io_state_.is_exclusive) co_return co_await combine_addition(io, update);
   // On a shared attachment, this keeps its own updates from competing for the lock on the targets.
   LocalBlockLocks::Lock local_lock(writes_.local_locks, io, update.range, true, &update);
   TWINBLOCK_CO_RETURN_IF_ERROR(co_await local_lock.wait_for_grant());
   if (local_lock.is_update_complete()) co_return Status();
-  if (!io_state_.is_exclusive) co_return co_await locked_writer_.update_block(io, update, local_lock);
+  if (!io_state_.is_exclusive) co_return co_await locked_writer_.update_block(io, update, nullptr);
 
   // A miscompare is confirmed by a read, because a fenced attachment's cache is out of date.
   const Epoch salvage_epoch = group_->get_last_salvage_epoch();

@@ -35,6 +35,7 @@ class GroupChannel {
 
  private:
   Task<Status> read_in_any_epoch(const IoContext& io, BlockRange range, ReadKind kind, RunBuffer& result);
+  Task<Status> combine_addition(const IoContext& io, BlockUpdate update);
   Task<Status> acquire_exclusive_token(const IoContext& io, SegmentId segment);
   // Precondition of these two: writes_.mutex is held.
   bool has_exclusive_token() const;
@@ -61,6 +62,7 @@ class GroupChannel {
   TokenSource tokens_;
   SharedWriter shared_writer_;
   LockedWriter locked_writer_;
+  AdditionBatches addition_batches_;
 };
 
 }  // namespace twinblock

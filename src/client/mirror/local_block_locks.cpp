@@ -81,37 +81,16 @@ void LocalBlockLocks::Lock::merge_waiting_updates(MutableByteSpan block) {
     }
     mark_coverage("client_merged_update");
     sector_mask |= get_sector_mask(*update);
-    merge_update(*later, block);
+    apply_update(*update, block);
+    later->merge_id_ = merge_id_;
+    later->io_.record_sent_write();
   }
-}
-
-void LocalBlockLocks::Lock::merge_waiting_additions(MutableByteSpan block) {
-  const std::lock_guard guard(table_.mutex_);
-  merge_id_ = ++table_.last_merge_id_;
-  for (auto later = std::next(table_.locks_.iterator_to(*this)); later != table_.locks_.end(); ++later) {
-    if (!has_conflict(*later) || !is_on_same_thread(*later) || later->update_ == nullptr ||
-        !later->update_->allows_gaps() || later->is_update_complete_ ||
-        later->io_.get_access_generation() != io_.get_access_generation())
-      continue;
-    mark_coverage("l10_addition_combined");
-    merge_update(*later, block);
-  }
-}
-
-void LocalBlockLocks::Lock::merge_update(Lock& waiter, MutableByteSpan block) const {
-  apply_update(*waiter.update_, block);
-  waiter.merge_id_ = merge_id_;
-  waiter.io_.record_sent_write();
 }
 
 void LocalBlockLocks::Lock::complete_merged_updates() {
   const std::lock_guard guard(table_.mutex_);
   for (Lock& other : table_.locks_) {
-    const bool joins_late = !is_rule_enabled(ProtocolRule::kL10FixedBatch) && update_->allows_gaps() &&
-                            other.update_ != nullptr && other.update_->allows_gaps() && has_conflict(other);
-    if (other.merge_id_ != merge_id_ && !joins_late) continue;
-    other.is_update_complete_ = true;
-    other.grant_.notify_one();
+    if (other.merge_id_ == merge_id_) other.is_update_complete_ = true;
   }
 }
 
@@ -120,7 +99,7 @@ Task<Status> LocalBlockLocks::Lock::wait_for_grant() {
     const std::lock_guard guard(table_.mutex_);
     mailbox_.emplace(post);
   }
-  while (!is_granted() && !is_update_complete_) {
+  while (!is_granted()) {
     TWINBLOCK_CO_RETURN_IF_ERROR(io_.get_requester().fence_status);
     if (io_.has_expired())
       co_return Status(ErrorCode::kTimeout, "IO timed out behind a write to the same block");

@@ -28,7 +28,6 @@ class LocalBlockLocks {
     ~Lock();
 
     bool is_granted() const { return blocker_ == nullptr; }
-    // Also succeeds, without the grant, once is_update_complete().
     Task<Status> wait_for_grant();
 
     // For the granted lock of an `update`: applies the partial writes of its queue that wait directly behind
@@ -36,9 +35,6 @@ class LocalBlockLocks {
     // failed write took effect, because their sectors are disjoint, provided that no other attachment writes
     // the block.
     void merge_waiting_updates(MutableByteSpan block);
-    // L10. The same for all waiting additions of its queue that allow gaps, and so may be applied twice. One
-    // that has ended is no longer waiting, and those of other attachments could outlast their fence.
-    void merge_waiting_additions(MutableByteSpan block);
     void complete_merged_updates();
     // Whether the write of an earlier lock has completed this lock's update.
     bool is_update_complete() const { return is_update_complete_; }
@@ -46,7 +42,6 @@ class LocalBlockLocks {
    private:
     friend class LocalBlockLocks;
 
-    void merge_update(Lock& waiter, MutableByteSpan block) const;
     bool has_conflict(const Lock& other) const;
     bool is_on_same_thread(const Lock& other) const {
       return &io_.get_requester() == &other.io_.get_requester();

@@ -162,18 +162,18 @@ Task<> LockedWriter::track_lock_holder(const IoContext& io, BlockRange range, St
 }
 
 Task<Status> LockedWriter::update_block(const IoContext& io, const BlockUpdate& update,
-                                        LocalBlockLocks::Lock& local_lock) {
+                                        AdditionBatches::Member* leader) {
   Status conflict;
   TaskScope holder_query(io.get_environment());
   holder_query.spawn(track_lock_holder(io, update.range, conflict));
-  const Status status = co_await run_update(io, update, local_lock);
+  const Status status = co_await run_update(io, update, leader);
   if (status.get_code() != ErrorCode::kTimeout || conflict.get_code() != ErrorCode::kLockBusy)
     co_return status;
   co_return group_.make_timeout_error(conflict.get_message());
 }
 
 Task<Status> LockedWriter::run_update(const IoContext& io, const BlockUpdate& update,
-                                      LocalBlockLocks::Lock& local_lock) {
+                                      AdditionBatches::Member* leader) {
   struct SentWrite {
     Version base_version;
     Version own_version;
@@ -197,6 +197,7 @@ Task<Status> LockedWriter::run_update(const IoContext& io, const BlockUpdate& up
       co_return status;
     }
 
+    if (leader != nullptr) leader->select_batch();
     BlockLock lock(*this, update.range, context.members.all);
     LockedRead read;
     Status status = co_await lock_and_read(context, lock, read);
@@ -226,7 +227,7 @@ Task<Status> LockedWriter::run_update(const IoContext& io, const BlockUpdate& up
       if (sent) mark_coverage("l4_redo");
       sent = {base_version, {base_version.major, to_integer(read.token)}};  // L2
       TWINBLOCK_CO_RETURN_IF_ERROR(merge_update(update, read.content, sent->block));
-      if (update.allows_gaps()) local_lock.merge_waiting_additions(sent->block);
+      if (leader != nullptr) leader->apply_batch(sent->block);
       if (is_redundant_zero_update(update, read.content)) {
         if (!may_be_replaced_by_recovery(read.content, context.members.epoch)) co_return Status();
         // Adjacent blocks get the same version, so that they share a map entry.
@@ -243,9 +244,8 @@ Task<Status> LockedWriter::run_update(const IoContext& io, const BlockUpdate& up
       const EpochContext write_context(io, group_);
       status = co_await write_under_lock(write_context, lock, write);
     } while (status.get_code() == ErrorCode::kStaleEpoch);
-    if (status.is_ok() && update.allows_gaps()) local_lock.complete_merged_updates();
     if (status.get_code() != ErrorCode::kLockNotHeld) co_return status;
-    if (update.allows_gaps()) sent.reset();  // L10: the next write has another batch.
+    if (leader != nullptr) sent.reset();  // L10: the next write has another batch.
     if (is_first_write && lock.is_write_disproved) {
       mark_coverage("l9_write_disproved");
       sent.reset();

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "client/io/attachment_io_state.h"
-#include "client/mirror/block_write.h"
+#include "client/mirror/addition_batches.h"
 #include "client/mirror/write_state.h"
 #include "client/queues/pending_unlocks.h"
 
@@ -13,9 +13,8 @@ class LockedWriter {
   LockedWriter(AttachmentIoState& io_state, MirrorGroup& group, RollbackGuard& rollback_guard,
                WriteState& writes);
 
-  // `local_lock` is the granted lock of `update`.
-  Task<Status> update_block(const IoContext& io, const BlockUpdate& update,
-                            LocalBlockLocks::Lock& local_lock);
+  // `leader` is null unless `update` allows gaps.
+  Task<Status> update_block(const IoContext& io, const BlockUpdate& update, AdditionBatches::Member* leader);
   // Q4: call on each tick of a node with queues.
   void resend_old_unlocks();
 
@@ -23,7 +22,7 @@ class LockedWriter {
   class BlockLock;
   struct LockedRead;
 
-  Task<Status> run_update(const IoContext& io, const BlockUpdate& update, LocalBlockLocks::Lock& local_lock);
+  Task<Status> run_update(const IoContext& io, const BlockUpdate& update, AdditionBatches::Member* leader);
   Task<> track_lock_holder(const IoContext& io, BlockRange range, Status& conflict);
   Task<Status> lock_and_read(const EpochContext& context, const BlockLock& lock, LockedRead& read);
   Task<Status> write_under_lock(const EpochContext& context, BlockLock& lock, const VersionedWrite& write);

@@ -106,6 +106,25 @@ void LockTable::grant_lock(LockMap::value_type& entry, const QueueEntry& request
   lock.grant_time = environment_.get_time();
   ++attachments_[holder.attachment_id].lock_count;
   record_grant(entry.first);
+  // L10. The batch is fixed now, so each member has arrived before the write that includes it is sent. In
+  // another node's write, an addend would outlast its fence, and in another thread's, its error.
+  lock.batch_sum = 0;
+  for (QueueEntry& waiter : lock.queue) {
+    waiter.preceding_sum_.reset();
+    if (request.addition && waiter.addition && waiter.connection_id_ == request.connection_id_ &&
+        waiter.holder_.attachment_id == holder.attachment_id &&
+        waiter.addition->offset_bytes == request.addition->offset_bytes)
+      waiter.preceding_sum_ = std::exchange(lock.batch_sum, lock.batch_sum + waiter.addition->addend);
+  }
+}
+
+void LockTable::complete_batch(BlockLock& lock, uint64_t first_value) {
+  for (auto position = lock.queue.begin(); position != lock.queue.end();) {
+    QueueEntry& waiter = *position++;
+    if (!waiter.preceding_sum_) continue;
+    waiter.combined_addition = {first_value + *waiter.preceding_sum_, lock.write_version};
+    waiter.leave_queue();
+  }
 }
 
 LockTable::Outcome LockTable::request_lock(const BlockRange& block, QueueEntry& entry, bool is_lock_owner) {
@@ -154,7 +173,8 @@ LockTable::LockMap::iterator LockTable::release_lock(LockMap::iterator entry) {
   return std::next(entry);
 }
 
-void LockTable::unlock(const BlockRange& block, const LockHolder& holder) {
+void LockTable::unlock(const BlockRange& block, const LockHolder& holder,
+                       std::optional<uint64_t> first_batch_value) {
   AttachmentLocks& attachment = attachments_[holder.attachment_id];
   attachment.lock_count -= attachment.revoked_locks.erase(holder.lock_id);
   auto& released_ids = attachment.released_ids;
@@ -164,15 +184,18 @@ void LockTable::unlock(const BlockRange& block, const LockHolder& holder) {
   const auto entry = locks_.find(block);
   if (entry == locks_.end()) return;
   if (entry->second.holder == holder) {
+    if (first_batch_value) complete_batch(entry->second, *first_batch_value);
     release_lock(entry);
   } else {
     dequeue_requests(entry->second, [&](const LockHolder& other) { return other == holder; });
   }
 }
 
-void LockTable::record_write_state(const BlockRange& block, const LockHolder& holder, WriteState state) {
+void LockTable::record_write_state(const BlockRange& block, const LockHolder& holder, Version version,
+                                   WriteState state) {
   if (const auto entry = locks_.find(block); entry != locks_.end() && entry->second.holder == holder) {
     entry->second.write_state = std::max(entry->second.write_state, state);
+    entry->second.write_version = version;
   } else if (const std::optional<WriteState> previous_state = find_revoked_lock(holder)) {
     attachments_.at(holder.attachment_id).revoked_locks[holder.lock_id] = std::max(*previous_state, state);
   }

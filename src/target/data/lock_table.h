@@ -1,4 +1,4 @@
-// The in-memory ordering state of one replica: tokens (T5), grant counts (T6), block locks (L1, L3, L9)
+// The in-memory ordering state of one replica: tokens (T5), grant counts (T6), block locks (L1, L3, L9, L10)
 // and range locks (L5).
 #pragma once
 
@@ -22,6 +22,17 @@ struct LockHolder {
   bool operator==(const LockHolder&) const = default;
 };
 
+// L10: what a lock request of release 1.2.0 will add to a counter of its block.
+struct CounterAddition {
+  uint32_t offset_bytes = 0;
+  uint64_t addend = 0;
+};
+
+struct CombinedAddition {
+  uint64_t previous_value = 0;
+  Version version;  // Of the write that includes it.
+};
+
 class LockTable {
  public:
   // For each attachment: its held and queued locks, and the intervals of released ids that are remembered
@@ -43,11 +54,16 @@ class LockTable {
     [[nodiscard]] Waiter wait() { return outcome_.wait(); }
     void leave_queue();
 
+    std::optional<CounterAddition> addition;            // Set before request_lock().
+    std::optional<CombinedAddition> combined_addition;  // Set in place of a grant.
+
    private:
     friend class LockTable;
     LockTable& table_;
     LockHolder holder_;
     uint64_t connection_id_;
+    std::optional<uint64_t>
+        preceding_sum_;  // Of the earlier members, if it is in the current holder's batch.
     WaitQueue outcome_;
   };
 
@@ -85,11 +101,16 @@ class LockTable {
   std::optional<Token> find_token(const BlockRange& block, const LockHolder& holder) const;
   // The attachment that holds the lock, and for how long.
   std::optional<std::pair<AttachmentId, Duration>> find_holder(const BlockRange& block) const;
-  // Releases the lock, cancels its queued requests, and refuses its future ones.
-  void unlock(const BlockRange& block, const LockHolder& holder);
+  // Releases the lock, cancels its queued requests, and refuses its future ones. With `first_batch_value`,
+  // the members of its batch are complete (L10); otherwise they stay in the queue.
+  void unlock(const BlockRange& block, const LockHolder& holder,
+              std::optional<uint64_t> first_batch_value = {});
+  // L10. Precondition: the block is locked.
+  uint64_t get_batch_sum(const BlockRange& block) const { return locks_.at(block).batch_sum; }
 
   // Also for a revoked lock, because its write may still be in the store.
-  void record_write_state(const BlockRange& block, const LockHolder& holder, WriteState state);
+  void record_write_state(const BlockRange& block, const LockHolder& holder, Version version,
+                          WriteState state);
   // Empty unless the lock was revoked, and has not ended otherwise since (L3).
   std::optional<WriteState> find_revoked_lock(const LockHolder& holder) const;
   // Returns whether a held lock was requested on that connection.
@@ -112,6 +133,8 @@ class LockTable {
     uint64_t connection_id = 0;
     bool is_disconnected = false;
     WriteState write_state = WriteState::kNone;
+    Version write_version;
+    uint64_t batch_sum = 0;
     IntrusiveList<QueueEntry> queue;
   };
   struct AttachmentLocks {
@@ -128,6 +151,7 @@ class LockTable {
 
   bool find_grant_after(const BlockRange& range, uint64_t grant_count) const;
   void grant_lock(LockMap::value_type& entry, const QueueEntry& request, bool is_lock_owner);
+  static void complete_batch(BlockLock& lock, uint64_t first_value);
   // Grants the lock to the next in its queue, or erases it. Returns the following lock.
   LockMap::iterator release_lock(LockMap::iterator entry);
   template <typename Predicate>

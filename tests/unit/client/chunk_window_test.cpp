@@ -45,6 +45,27 @@ TEST_F(ChunkWindowTest, LargeReadDoesNotWaitForTheBlockLockOfUnalignedWrites) {
   EXPECT_LT(simulation_.get_elapsed_time() - start_time, 100ms);
 }
 
+TEST_F(ChunkWindowTest, SmallChunkDoesNotWaitForTheLargeBacklogOfAnotherGroup) {
+  ChunkWindow window(administrator_);
+  std::deque<std::unique_ptr<ChunkWindow::Slot>> slots;
+  const auto acquire_slot = [](ChunkWindow& chunk_window, auto& granted_slots, GroupId group_id,
+                               bool is_small) -> Task<Status> {
+    granted_slots.push_back(
+        co_await chunk_window.acquire_slot(group_id, 1, kNoDeadline, {is_small, chunk_window.draw_rank()}));
+    co_return Status();
+  };
+  for (int index = 0; index < 100; ++index) start_io(acquire_slot(window, slots, GroupId{1}, false));
+  start_io(acquire_slot(window, slots, GroupId{2}, false));
+  const PendingStatus& small_status = start_io(acquire_slot(window, slots, GroupId{2}, true));
+  for (int index = 0; index < 2; ++index) {
+    simulation_.run_for(1ms);
+    slots.pop_front();
+  }
+  simulation_.run_for(1ms);
+  EXPECT_TRUE(small_status);
+  tasks_.cancel_all();
+}
+
 class StripedChunkWindowTest : public ClientTest {
  protected:
   StripedChunkWindowTest() { groups_per_volume_ = 8; }

@@ -46,6 +46,44 @@ TEST_F(FetchAndAddTest, OneAttachmentCompletesThousandsOfConcurrentAdditions) {
   EXPECT_LE(count_requests(Opcode::kLockedWrite), 2 * 256);
 }
 
+TEST_F(FetchAndAddTest, AdditionThatFollowsAWriteOfTheCounterAddsToIt) {
+  Client& adder = attach(pb::ATTACHMENT_MODE_SHARED);
+  Client& writer = attach(pb::ATTACHMENT_MODE_SHARED);
+  Addition first{.addend = 1, .allows_gaps = true};
+  Addition second{.addend = 100, .allows_gaps = true};
+  const PendingStatus& first_status = start_io(adder.volume->fetch_and_add(0, first));
+  ASSERT_TRUE(simulation_.run_until([&] { return count_requests(Opcode::kLock) == 2; }, 1s));
+  adder.process.pause();
+  simulation_.run_for(5ms);
+  ASSERT_EQ(write_bytes(writer, 0, make_bytes(1)), ErrorCode::kOk);
+  const PendingStatus& second_status = start_io(adder.volume->fetch_and_add(0, second));
+  adder.process.resume();
+  ASSERT_EQ(wait_for(first_status), ErrorCode::kOk);
+  ASSERT_EQ(wait_for(second_status), ErrorCode::kOk);
+  EXPECT_EQ(second.previous_value, 0x0101010101010101);
+  EXPECT_EQ(load_object<uint64_t>(read_bytes(writer, 0)), 0x0101010101010101 + 100);
+}
+
+TEST_F(FetchAndAddTest, SteadyAdditionsSucceedAgainAfterAnOutage) {
+  Client& client = attach(pb::ATTACHMENT_MODE_SHARED, 400ms);
+  fabric_.options.delay = 5ms;
+  std::deque<Addition> additions;
+  const auto submit_additions = [&](int count) {
+    for (int index = 0; index < count; ++index) {
+      start_io(client.volume->fetch_and_add(
+          0, additions.emplace_back(Addition{.addend = 1, .allows_gaps = true})));
+      simulation_.run_for(1ms);
+    }
+  };
+  for (const Target& target : targets_) fabric_.stall_connections(target.process, client.process, 600ms);
+  submit_additions(2000);
+  const size_t first_index = statuses_.size();
+  submit_additions(1000);
+  for (const PendingStatus& status : statuses_) wait_for(status);
+  for (size_t index = first_index; index < statuses_.size(); ++index)
+    ASSERT_EQ(wait_for(statuses_[index]), ErrorCode::kOk) << index;
+}
+
 TEST_F(FetchAndAddTest, ExclusiveAdditionsTakeNoLock) {
   expect_adjacent_values({&attach(pb::ATTACHMENT_MODE_EXCLUSIVE)}, 16, true);
   EXPECT_EQ(count_requests(Opcode::kLock), 0);

@@ -85,6 +85,23 @@ TEST_F(LockTest, GrantsTheOldestOfThousandsOfOutstandingIds) {
   EXPECT_EQ(get_code(0, make_lock_request(Opcode::kLock, kWriter, 1)), ErrorCode::kOk);
 }
 
+// Nodes of release 1.2.0 rely on the owner to combine their additions.
+TEST_F(LockTest, CombinesOnlyTheAdditionsOfOneAttachmentAndConnection) {
+  LockTable table(simulation.add_process("owner"));
+  const BlockRange block{.block_count = 1};
+  std::deque<LockTable::QueueEntry> entries;
+  for (const auto& [attachment_id, connection_id] :
+       {std::pair(kWriter, 1), {kWriter, 1}, {kWriter, 1}, {kWriter, 2}, {kSecondWriter, 1}}) {
+    const uint64_t addend = uint64_t{1} << entries.size();
+    LockTable::QueueEntry& entry =
+        entries.emplace_back(table, LockHolder{attachment_id, LockId{entries.size() + 1}}, connection_id);
+    entry.addition = {.addend = addend};
+    table.request_lock(block, entry, true);
+  }
+  table.unlock(block, {kWriter, LockId{1}});
+  EXPECT_EQ(table.get_batch_sum(block), 4);
+}
+
 TEST_F(LockTest, FencePassesLockOn) {
   const uint32_t request_id = queue_second_writer();
   fence_writer();
