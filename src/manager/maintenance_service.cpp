@@ -7,6 +7,7 @@
 #include "base/simulation_hooks.h"
 #include "base/size.h"
 #include "manager/groups/needed_drives.h"
+#include "manager/groups/omitted_data.h"
 #include "manager/groups/replica_trust.h"
 #include "manager/groups/unreadable_blocks.h"
 #include "manager/placement/stripe_positions.h"
@@ -32,6 +33,18 @@ bool may_be_serving(const Drive& drive) {
   return drive.report.health() == pb::DRIVE_HEALTH_OK && !drive.is_stopped();
 }
 
+Status check_omitted_data(const Group& group, const Drive& drive, DriveList unusable_drives) {
+  for (const ReplicaAssignment& other : group.assignments) {
+    if (has_omitted_data(group, other)) unusable_drives.push_back(other.drive);
+  }
+  if (may_evict(group, unusable_drives)) return {};
+  return make_error(
+      ErrorCode::kBusy,
+      "target {} has the only copy of some blocks of {}, because its mirror is full; free space, and "
+      "wait with `twinblock cluster wait`",
+      drive.target->get_name(), describe_group(group));
+}
+
 // Fails if a group would have no running in_sync replica on an intact drive once `drives` and all stopping
 // drives are gone.
 Status check_last_copies(const DriveList& drives) {
@@ -44,7 +57,10 @@ Status check_last_copies(const DriveList& drives) {
         if (group->is_eligible(other) && other.drive->report.has_mass_corruption() && other.drive != drive)
           unusable_drives.push_back(other.drive);
       }
-      if (may_evict(*group, unusable_drives)) continue;
+      if (may_evict(*group, unusable_drives)) {
+        TWINBLOCK_RETURN_IF_ERROR(check_omitted_data(*group, *drive, std::move(unusable_drives)));
+        continue;
+      }
       if (may_evict(*group, drives)) {
         return make_error(ErrorCode::kBusy,
                           "target {} may hold the last intact copy of {}, because a drive of {} is "

@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "manager/groups/deferred_copies.h"
 #include "manager/groups/destination_filter.h"
+#include "manager/groups/omitted_data.h"
 #include "manager/groups/replica_trust.h"
 #include "manager/groups/unreadable_blocks.h"
 #include "manager/health/group_waits.h"
@@ -89,6 +90,25 @@ void add_unreadable_blocks(const ClusterState& state, bool are_torn, ProblemList
       std::move(action), {.targets = absent_targets, .groups = groups});
 }
 
+void add_omitted_data(const ClusterState& state, pb::ClusterStatus& status, ProblemList& problems) {
+  GroupList groups;
+  NameSet full_targets;
+  for (const GroupId id : list_groups_with_omitted_data(state)) {
+    const Group& group = *groups.emplace_back(&state.groups.at(id));
+    if (group.health == Health::kOk) status.set_degraded_group_count(status.degraded_group_count() + 1);
+    for (const ReplicaAssignment& assignment : group.assignments) {
+      if (has_omitted_data(group, assignment)) full_targets.insert(assignment.drive->target->get_name());
+    }
+  }
+  if (groups.empty()) return;
+  problems.add_problem(
+      pb::PROBLEM_CAUSE_REBUILD_WITHOUT_SPACE,
+      fmt::format("{} groups lack a copy of some blocks, which did not fit on a full drive", groups.size()),
+      "discard or delete data, or add drives and run `twinblock cluster rebalance`; stop no target until "
+      "then",
+      {.key = "blocks", .targets = full_targets, .groups = groups});
+}
+
 // Precondition: the group is available.
 pb::ProblemCause classify_group(const ClusterState& state, const RebuildProgress& progress,
                                 const Group& group, bool has_majority) {
@@ -165,6 +185,7 @@ void add_groups(const ClusterState& state, const RebuildProgress& progress, pb::
   if (std::ranges::any_of(state.drives, [](const auto& entry) { return entry.second.is_drain_blocked; }))
     set_obstacle(rebuild, pb::REBUILD_STATE_BLOCKED,
                  "no target has space for the replicas of a draining drive");
+  add_omitted_data(state, status, problems);
   add_unreadable_blocks(state, true, problems);
   add_unreadable_blocks(state, false, problems);
 }

@@ -7,6 +7,7 @@
 #include <span>
 #include "base/quoted_text.h"
 
+#include "manager/groups/omitted_data.h"
 #include "manager/status/damage_status.h"
 #include "manager/status/status_service.h"
 #include "protocol/fence_timeout.h"
@@ -108,7 +109,8 @@ pb::VolumeSummary Inventory::summarize_volume(const Volume& volume) const {
   summary.set_copy_count(record.copy_count());
   summary.set_attachment_count(volume.attachments.size());
   Health health = Health::kOk;
-  for (const Group* group : volume.groups) health = std::max(health, group->health);
+  for (const Group* group : volume.groups)
+    health = std::max({health, group->health, has_omitted_data(*group) ? Health::kDegraded : Health::kOk});
   summary.set_health(get_health_name(health));
   if (const auto used_bytes = loads_.get_used_bytes(volume)) summary.set_used_bytes(*used_bytes);
   *summary.mutable_labels() = record.labels();

@@ -5,6 +5,7 @@
 #include "base/simulation_hooks.h"
 #include "client/io/io_context.h"
 #include "protocol/group_record.h"
+#include "target/recovery/omission_record.h"
 #include "target/recovery/run_cursor.h"
 
 namespace twinblock {
@@ -95,7 +96,13 @@ Task<Status> store_damaged_run(ReplicaContext& context, SegmentId segment, Block
 
 Task<Status> store_without_data(ReplicaContext& context, SegmentId segment, BlockRun run) {
   run.flags |= kRunDamaged;
-  if (!run.has_flag(kRunUnsettled)) co_return co_await context.store_runs(segment, {&run, 1});
+  if (!run.has_flag(kRunUnsettled)) {
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await set_omission_record(context.store, context.get_group_id(), true));
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await context.store_runs(segment, {&run, 1}));
+    // A scan may have missed the block and erased the record.
+    ++context.omitted_block_count;
+    co_return co_await set_omission_record(context.store, context.get_group_id(), true);
+  }
   run.applied_epoch = context.group.epoch();
   co_return co_await context.store_torn_run(segment, run);
 }

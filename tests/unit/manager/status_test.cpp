@@ -38,6 +38,22 @@ TEST_F(StatusTest, PlannedStopIsANoticeUntilItsDeferralEnds) {
   EXPECT_THAT(list_causes(), UnorderedElementsAre("target_down", "rebuilding"));
 }
 
+TEST_F(StatusTest, ReplicaThatLacksDataDegradesItsGroupAndKeepsItsMirrorRunning) {
+  start();
+  first->drives[0].omitted_data_group_ids = {first->drives[0].replicas.begin()->first};
+  simulation.run_for(2s);
+  EXPECT_EQ(get_status().health(), "degraded");
+  EXPECT_EQ(get_status().degraded_group_count(), 1U);
+  EXPECT_THAT(list_causes(), ElementsAre("rebuild_without_space"));
+  EXPECT_THAT(std::string(change_target(second->name, "PREPARE_STOP").get_status().get_message()),
+              HasSubstr("has the only copy of some blocks"));
+
+  first->drives[0].omitted_data_group_ids.clear();
+  simulation.run_for(2s);
+  EXPECT_EQ(get_status().health(), "ok");
+  EXPECT_OK(change_target(second->name, "PREPARE_STOP").get_status());
+}
+
 TEST_F(StatusTest, StalledRebuildLosesItsEstimate) {
   start();
   first->crash();

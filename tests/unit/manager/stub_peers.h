@@ -24,6 +24,7 @@ struct StubDrive {
   std::map<uint32_t, pb::ReplicaReport> replicas;
   pb::IncarnationHistory history;
   std::vector<pb::UnreadableBlocks> lost_blocks;
+  std::vector<uint32_t> omitted_data_group_ids;
 };
 
 class StubTarget final : private ManagerConnection::Handler {

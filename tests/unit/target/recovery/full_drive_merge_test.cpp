@@ -195,6 +195,31 @@ TEST_F(FullMirrorsMergeTest, BothStoreTheVersionsThatDoNotFitAndServeReads) {
             std::string(kBlockSize, 'b'));
 }
 
+TEST_F(FullMirrorsMergeTest, BothReportTheirMissingDataAndRestoreItOnceItFits) {
+  const auto count_reports = [&] {
+    simulation.run_for(30s);
+    return targets[0]->heartbeat.drives(0).omitted_data_group_ids_size() +
+           targets[1]->heartbeat.drives(0).omitted_data_group_ids_size();
+  };
+  merge_replicas({{0}, {1}});
+  EXPECT_EQ(count_reports(), 2);
+  for (const int index : {0, 1}) {
+    crash_target(index);
+    start_target(index);
+  }
+  activate_epoch({{0}, {1}});
+  EXPECT_EQ(count_reports(), 2);
+
+  constexpr uint32_t kKeptBlockCount = kMissingBlockCount * 4;
+  for (const uint32_t first_block : {0U, kFirstMissingBlock})
+    write({0, 1}, make_write(first_block + kKeptBlockCount, take_version(), 0, 1000));
+  EXPECT_EQ(count_reports(), 0);
+  for (const int index : {0, 1}) {
+    EXPECT_THAT(read_blocks(index, {kKeptBlockCount - 1, kFirstMissingBlock + kKeptBlockCount - 1}),
+                testing::ElementsAre("a", "b"));
+  }
+}
+
 TEST_F(FullMirrorsMergeTest, NeitherOmitsDataWhileAThirdReplicaHasSpace) {
   activate_epoch({{0}, {1}, {2}}, pb::GROUP_PHASE_MERGING);
   EXPECT_TRUE(wait_for_copy(2));
