@@ -19,4 +19,4 @@ send it again with the same version, and it passes admission again.
 
 **Cost.** A resend of those writes. While overwrites wait, the store scans its pending operations every 10 ms.
 
-**Test.** `VersionListTest.OverwriteThatWaitsForASettleDoesNotBlockItsRepair`.
+**Test.** `VersionListTest.OverwriteThatWaitsForASettleDoesNotBlockItsRepair`. The writers of `StoreSpaceProperty` took the new answer for a failure, and now send the write again.

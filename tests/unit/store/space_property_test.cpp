@@ -32,7 +32,11 @@ Task<> run_operations(BlockStore& store, Load& load, Random random) {
       const WriteRequest request(block, 1 + random.draw_below(load.max_write_block_count),
                                  ++load.last_version, flags);
       const WriteClass write_class = draw_write_class(random);
-      status = (co_await store.write(segment, to_span(request.runs), request.data, write_class)).get_status();
+      // As a client does. A write that is refused for ever fails the test by its duration.
+      do {
+        status =
+            (co_await store.write(segment, to_span(request.runs), request.data, write_class)).get_status();
+      } while (status.get_code() == ErrorCode::kNotReady && write_class == WriteClass::kForeground);
     }
     if (!status.is_ok() && status.get_code() != ErrorCode::kNoSpace) load.error = status.get_message();
   }
