@@ -19,35 +19,39 @@ std::filesystem::path get_persistent_directory() {
 }
 
 // A power loss interrupts the clients of each running export.
-std::map<std::string, std::string> list_remote_restrictions(const pb::DaemonState& state) {
+RemoteRestrictions::Table list_remote_restrictions(const pb::DaemonState& state) {
   NbdNames names;
   names.restore_state(state);
   for (const pb::ExportRecord& record : state.exports()) {
-    if (!record.has_only_local_clients() && record.mode() != pb::ATTACHMENT_MODE_READ_ONLY)
-      names.restrict_selected_names(record, NbdNames::Successor::kSameVolumeReadOnly);
+    if (record.has_only_local_clients()) continue;
+    const bool allows_writes = record.mode() == pb::ATTACHMENT_MODE_READ_ONLY && record.failure().empty();
+    using enum NbdNames::Successor;
+    names.restrict_selected_names(record, allows_writes ? kSameVolume : kSameVolumeReadOnly);
   }
   pb::DaemonState restricted_state;
   names.save_state(restricted_state);
-  std::map<std::string, std::string> volume_uuids;
+  RemoteRestrictions::Table restrictions;
   for (const auto& [name, restriction] : restricted_state.nbd_name_restrictions()) {
-    if (!restriction.has_only_local_clients() && !restriction.allows_writes())
-      volume_uuids[name] = restriction.volume_uuid();
+    if (!restriction.has_only_local_clients())
+      restrictions[name] = {restriction.volume_uuid(), restriction.allows_writes()};
   }
-  return volume_uuids;
+  return restrictions;
 }
 
-Status write_restrictions(const std::filesystem::path& path,
-                          const std::map<std::string, std::string>& volume_uuids) {
+Status write_restrictions(const std::filesystem::path& path, const RemoteRestrictions::Table& restrictions) {
   // If a power loss undoes the removal, an export only gets a new name.
-  if (volume_uuids.empty()) {
+  if (restrictions.empty()) {
     unlink(path.c_str());
     return {};
   }
   pb::DaemonState state;
   state.set_format_version(kDaemonStateVersion);
   state.set_boot_id(read_boot_id());
-  for (const auto& [name, volume_uuid] : volume_uuids)
-    (*state.mutable_nbd_name_restrictions())[name].set_volume_uuid(volume_uuid);
+  for (const auto& [name, fields] : restrictions) {
+    pb::NbdNameRestriction& restriction = (*state.mutable_nbd_name_restrictions())[name];
+    restriction.set_volume_uuid(fields.first);
+    restriction.set_allows_writes(fields.second);
+  }
   TWINBLOCK_RETURN_IF_ERROR(create_private_directory(path.parent_path()));
   TWINBLOCK_RETURN_IF_ERROR(sync_parent_directory(path.parent_path()));
   return write_file(path, state.SerializeAsString());
@@ -73,11 +77,11 @@ Status RemoteRestrictions::load_restrictions(pb::DaemonState& state) const {
 }
 
 void RemoteRestrictions::save_restrictions(const pb::DaemonState& state) {
-  std::map<std::string, std::string> volume_uuids = list_remote_restrictions(state);
-  if (volume_uuids == saved_volume_uuids_) return;
-  const Status status = write_restrictions(path_, volume_uuids);
+  RemoteRestrictions::Table restrictions = list_remote_restrictions(state);
+  if (restrictions == saved_restrictions_) return;
+  const Status status = write_restrictions(path_, restrictions);
   if (status.is_ok()) {
-    saved_volume_uuids_ = std::move(volume_uuids);
+    saved_restrictions_ = std::move(restrictions);
   } else if (!std::exchange(has_logged_failure_, true)) {
     spdlog::warn("{}; after a reboot, stop the relayed NBD clients before this daemon starts", status);
   }

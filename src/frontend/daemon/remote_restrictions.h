@@ -14,6 +14,9 @@ namespace twinblock {
 
 class RemoteRestrictions {
  public:
+  // The volume's UUID and whether writes are allowed, by name.
+  using Table = std::map<std::string, std::pair<std::string, bool>>;
+
   // The file is in $TWINBLOCK_PERSISTENT_DIRECTORY; else in /var/lib/twinblock-node for root, and in
   // ~/.local/state/twinblock for others.
   explicit RemoteRestrictions(const std::filesystem::path& nbd_socket_path);
@@ -25,7 +28,7 @@ class RemoteRestrictions {
 
  private:
   std::filesystem::path path_;
-  std::optional<std::map<std::string, std::string>> saved_volume_uuids_;  // By name.
+  std::optional<Table> saved_restrictions_;
   bool has_logged_failure_ = false;
 };
 

@@ -99,3 +99,18 @@ def test_only_an_interrupted_relay_restricts_a_name_through_reboots(cluster, pee
     reboot_without_state(daemon)
     assert daemon.attach("volume")["nbd_export"] == "volume"
     assert list(cluster.work_directory.glob("persistent/*")) == []
+
+
+@pytest.mark.parametrize("export_name", ["volume", ""])
+def test_reader_behind_a_relay_reaches_no_other_volume_after_a_power_loss(cluster, export_name):
+    daemon = Daemon(cluster, extra_arguments=["--nbd-peers", "relay"])
+    daemon.attach(cluster.create_volume("volume"), mode="read-only")
+    handle = connect_nbd(daemon.get_uri(export_name))
+    daemon.process.kill()
+    del handle
+    reboot_without_state(daemon)
+    cluster.run("volume", "fence", "volume", node=daemon.node)
+    cluster.run("volume", "rename", "volume", "old")
+    daemon.attach(cluster.create_volume("volume"), mode="read-only")
+    with pytest.raises(nbd.Error):
+        connect_nbd(daemon.get_uri(export_name))
