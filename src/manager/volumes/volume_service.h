@@ -44,6 +44,7 @@ class VolumeService {
                             uint64_t idempotency_key);
   Status check_update(const Volume& volume, const pb::UpdateVolume& request);
   Status extend_volume(Volume& volume, uint64_t size_bytes);
+  Status extend_with_copy_count(Volume& volume, uint64_t size_bytes, uint32_t copy_count);
   Task<Status> wait_for_new_groups(std::shared_ptr<Volume> volume);
   static Status check_deletion(const Volume& volume);
   void erase_volume(Volume& volume);

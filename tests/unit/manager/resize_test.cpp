@@ -34,5 +34,23 @@ TEST_F(ResizeTest, FailsOnlyIfTheRequestedBytesDoNotFit) {
             ErrorCode::kNoSpace);
 }
 
+TEST_F(ResizeTest, FinalSizeMustFitWithTheFinalCopyCount) {
+  start_cluster();
+  create_volume("v");
+  const auto update_volume = [&](uint64_t size_bytes, int copy_count) {
+    return run_admin(fmt::format("update_volume {{ name: 'v' size_bytes: {} copy_count: {} }}", size_bytes,
+                                 copy_count))
+        .get_code();
+  };
+  const uint64_t provisioned_bytes = get_status().provisioned_bytes();
+  EXPECT_EQ(update_volume(5 * kGiB, 3), ErrorCode::kNoSpace);
+  EXPECT_EQ(get_status().provisioned_bytes(), provisioned_bytes);
+  EXPECT_EQ(show_volume("v").volume().volume().copy_count(), 2);
+  EXPECT_EQ(update_volume(128 * kMiB, 3), ErrorCode::kOk);
+  ASSERT_TRUE(wait_for_health("ok"));
+  EXPECT_EQ(get_status().provisioned_bytes(), 3 * provisioned_bytes);
+  EXPECT_EQ(update_volume(5 * kGiB, 2), ErrorCode::kOk);
+}
+
 }  // namespace
 }  // namespace twinblock::manager
