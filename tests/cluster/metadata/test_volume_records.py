@@ -1,8 +1,11 @@
 """The drives' records of a volume, from which a metadata recovery restores its name and settings."""
 
+import shutil
+
 from harness.machine import wait_until
 from metadata_support import (
     connect_all_targets,
+    erase_target_counters,
     force_recovery_without,
     kill_simultaneously,
     read_block,
@@ -11,7 +14,7 @@ from metadata_support import (
     wait_for_status_text,
     write_block,
 )
-from operations_support import ApiClient
+from operations_support import ApiClient, assert_refused, issue_credential, write_client_config
 from recovery_support import erase_metadata, make_block
 
 
@@ -112,3 +115,26 @@ def test_http_deletion_with_a_key_requires_a_volume_id(cluster):
         assert status_code == 400 and "requires volume_id" in reply["message"]
         if method == "POST":
             assert api.send_request(method, path, {**body, "volume_id": volume_id})[0] == 200
+
+
+def test_forced_recovery_after_a_reboot_keeps_the_recorded_revocations(start_cluster):
+    cluster = start_cluster(targets=4, shards=1)
+    cluster.create_volume("data", "8M")
+    config_path = write_client_config(cluster, issue_credential(cluster, "administrator", "former"))
+    kill_simultaneously(cluster, "manager-1", *cluster.list_process_ids("target"))
+    erase_metadata(cluster)
+    for target_id in ("target-3", "target-4"):
+        erase_target_counters(cluster, target_id)
+    # Only this directory has the revocation.
+    directory = cluster.work_directory / "workstation"
+    directory.mkdir()
+    for name in ("client.toml", "administrator.pem"):
+        shutil.copy(cluster.directory / name, directory)
+    credentials = cluster.run_json("credential", "list")["credentials"]
+    (serial,) = [entry["serial"] for entry in credentials if "administrator:former" in entry.values()]
+    (directory / "revoked-serials.txt").write_text(f"{serial}\n")
+    start_processes(cluster, "manager-1", "target-3", "target-4")
+    wait_for_running_targets(cluster, 2)
+    result = cluster.run("cluster", "recover-metadata", allow_missing_targets=True, cluster=directory)
+    assert "may be outdated: data" in result.stdout
+    assert_refused(cluster.run("volume", "list", cluster=config_path, check=False), "has been revoked")
