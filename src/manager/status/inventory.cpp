@@ -127,7 +127,15 @@ pb::AdminReply Inventory::list_volumes(const pb::VolumeQuery& query,
                                        const std::vector<const Volume*>& candidates) const {
   pb::AdminReply reply;
   const std::set<VolumeId> unreadable_ids = list_volumes_with_unreadable_blocks(state_);
+  size_t page_bytes = 0;
+  std::string_view last_name = query.page_token();
   for (const Volume* volume : candidates) {
+    if (volume->get_name() <= last_name) continue;
+    if (query.page_size_bytes() != 0 && page_bytes >= query.page_size_bytes()) {
+      reply.set_next_page_token(std::string(last_name));
+      break;
+    }
+    last_name = volume->get_name();
     if (!matches_query(*volume, query) || !count_match(query, reply)) continue;
     pb::VolumeSummary& summary = *reply.add_volumes() = summarize_volume(*volume);
     // In any other list, the suffix distinguishes it from the volume that has its name now.
@@ -137,6 +145,7 @@ pb::AdminReply Inventory::list_volumes(const pb::VolumeQuery& query,
     if (query.settings() &&
         (volume->get_record().content_version() != 0 || volume->stored_version >= volume->get_version()))
       summary.set_is_confirmed(volume->stored->unconfirmed_version() == 0);
+    if (query.page_size_bytes() != 0) page_bytes += summary.ByteSizeLong();
     if (parse_health(summary.health()) == Health::kDegraded && unreadable_ids.contains(volume->get_id()))
       summary.set_health(get_health_name(Health::kUnavailable));
   }

@@ -113,6 +113,7 @@ Json convert_reply_to_json(const pb::AdminRequest& request, const pb::AdminReply
   const auto convert_list = [&](const char* key, bool is_page) {
     Json list = {{key, std::move(convert_to_json(reply)[key])}};
     if (is_page) list["total_count"] = reply.total_count();
+    if (!reply.next_page_token().empty()) list["next_page_token"] = reply.next_page_token();
     return list;
   };
   if (request.has_list_volumes()) return convert_list("volumes", request.list_volumes().limit() != 0);

@@ -36,6 +36,8 @@ class AdminSession {
   ManagerConnection& get_connection() { return *connection_; }
 
  private:
+  Result<pb::AdminReply> fetch_volume_pages(pb::AdminRequest request, Duration timeout);
+
   ClusterConfig config_;
   std::unique_ptr<UringEnvironment> environment_;
   std::unique_ptr<ClusterTransport> transport_;

@@ -234,5 +234,18 @@ TEST_F(VolumeIdentityTest, LeaderRenamesAStoredVolumeWithADuplicateName) {
   EXPECT_THAT(list_volume_ids(), ElementsAre(Pair("w", 2)));
 }
 
+TEST_F(VolumeIdentityTest, PageOfVolumesContinuesAfterADeletion) {
+  start();
+  create_volume("w");
+  const pb::AdminReply page = expect_admin("list_volumes { page_size_bytes: 1 }");
+  ASSERT_EQ(page.volumes_size(), 1);
+  expect_admin("delete_volume { name: 'v' }");
+  const pb::AdminReply last_page = expect_admin(
+      fmt::format("list_volumes {{ page_size_bytes: 1 page_token: '{}' }}", page.next_page_token()));
+  ASSERT_EQ(last_page.volumes_size(), 1);
+  EXPECT_EQ(last_page.volumes(0).name(), "w");
+  EXPECT_EQ(last_page.next_page_token(), "");
+}
+
 }  // namespace
 }  // namespace twinblock::manager
