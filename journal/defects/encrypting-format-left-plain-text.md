@@ -12,4 +12,4 @@ encrypted.
 **Cost.** Without such a command, the format takes as long as writing the whole device, and says so. Without `--force` nothing is zeroed, because the drive
 counts as blank.
 
-**Test.** `test_format_accepts_any_device_and_leaves_no_plain_text` in `tests/guest/test_encrypted_drive_faults.py`.
+**Test.** `test_format_leaves_no_plain_text` in `tests/guest/test_encrypted_drive_faults.py`.

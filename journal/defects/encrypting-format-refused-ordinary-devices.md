@@ -12,4 +12,4 @@ would escape are replaced, and the library gets the resolved path.
 
 **Cost.** Encryption in 512-byte sectors takes more CPU time, which was not measured.
 
-**Test.** `test_format_accepts_any_device_and_leaves_no_plain_text` in `tests/guest/test_encrypted_drive_faults.py`.
+**Test.** `test_format_accepts_any_name_and_size` in `tests/guest/test_encrypted_drive_faults.py`.

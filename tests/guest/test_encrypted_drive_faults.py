@@ -18,6 +18,8 @@ cat /run/disk-address >{DRIVER_DIRECTORY}/unbind
 udevadm settle
 """
 PLUG_DISK = f"cat /run/disk-address >{DRIVER_DIRECTORY}/bind; udevadm settle\n"
+# Suspending it makes the disk hang.
+CREATE_LOWER_DEVICE = f"dmsetup create lower --table '0 131072 linear {DISK} 0'; udevadm settle"
 RELOAD_TARGET = "kill -HUP $(cat /run/cluster/target-1/pid)"
 
 
@@ -33,29 +35,50 @@ def create_cluster(server):
     )
 
 
-def test_format_accepts_any_device_and_leaves_no_plain_text(server):
+def configure_packaged_target(server, *device_paths):
+    """Stops target-1, and gives its credential and the encrypted devices to the unit."""
+    drives = ", ".join(f"'/dev/mapper/twinblock-{path.split('/')[-1]}'" for path in device_paths)
+    server.run_script(
+        f"""
+        getent passwd twinblock || useradd --system twinblock
+        install -o twinblock -m 600 /run/cluster/target-1/credential.pem /etc/twinblock/
+        stop_process TERM target-1
+        set_drives target-1 "{drives}"
+        cp /run/cluster/target-1/config.toml /etc/twinblock/target.toml
+        twinblock drive format --encrypt {" ".join(device_paths)}
+        udevadm settle
+        """
+    )
+
+
+def test_format_accepts_any_name_and_size(server):
     create_cluster(server)
     long_name = "nvme-" + "0123456789" * 13
     output = server.run_script(
         f"""
         create_disk 1
         ln -s /dev/loop1 /run/disks/{long_name}
+        create_disk 2
+        ln -s /dev/loop2 "/run/disks/new disk"
         # Its size is no multiple of the physical sector, as that of a last partition.
         dmsetup create odd --table "0 131071 linear {DISK} 0"
         udevadm settle
-        twinblock drive format {CONFIG} --encrypt /run/disks/{long_name} /dev/mapper/odd
+        twinblock drive format {CONFIG} --encrypt /run/disks/{long_name} "/run/disks/new disk" /dev/mapper/odd
         """
     )
-    assert output.endswith(f"formatted /dev/mapper/twinblock-{long_name[:117]}, /dev/mapper/twinblock-odd")
-    # A loop device on ramfs supports no discard.
+    paths = [f"/dev/mapper/twinblock-{name}" for name in (long_name[:117], "new_disk", "odd")]
+    assert output.endswith("formatted " + ", ".join(paths))
+
+
+def test_format_leaves_no_plain_text(server):
+    """A loop device on ramfs supports no discard."""
+    server.create_cluster(2)
     output = server.run_script(
         f"""
         mkdir -p /run/ramfs; mount -t ramfs ramfs /run/ramfs
         head -c 48M <(yes card-number-4111) >/run/ramfs/disk
         losetup /dev/loop2 /run/ramfs/disk
-        ln -s /dev/loop2 "/run/disks/used disk"
-        twinblock drive format {CONFIG} --encrypt --force "/run/disks/used disk"
-        [ -b /dev/mapper/twinblock-used_disk ]
+        twinblock drive format {CONFIG} --encrypt --force /dev/loop2
         grep -a -c card-number-4111 /run/ramfs/disk || true
         umount --lazy /run/ramfs
         """
@@ -65,18 +88,8 @@ def test_format_accepts_any_device_and_leaves_no_plain_text(server):
 
 def test_packaged_target_opens_a_drive_that_returns_or_appears_late(server):
     create_cluster(server)
-    server.run_script(
-        f"""
-        getent passwd twinblock || useradd --system twinblock
-        install -o twinblock -m 600 /run/cluster/target-1/credential.pem /etc/twinblock/
-        stop_process TERM target-1
-        set_drives target-1 "'{MAPPING}'"
-        cp /run/cluster/target-1/config.toml /etc/twinblock/target.toml
-        twinblock drive format --encrypt {DISK}
-        udevadm settle
-        systemctl start twinblock-target
-        """
-    )
+    configure_packaged_target(server, DISK)
+    server.run_script("systemctl start twinblock-target")
     server.wait_for_drive_state("target-1", MAPPING, "up")
     server.write_volume()
     server.run_script(f"{UNPLUG_DISK}{PLUG_DISK}systemctl restart twinblock-target")
@@ -85,7 +98,7 @@ def test_packaged_target_opens_a_drive_that_returns_or_appears_late(server):
 
     server.run_script(
         f"""
-        systemctl stop twinblock-target
+        systemctl stop twinblock-target 'twinblock-unlock@*'
         dmsetup remove --retry {MAPPING}
         {UNPLUG_DISK}
         systemctl start twinblock-target
@@ -142,8 +155,7 @@ def test_removal_of_a_hung_drive_destroys_its_key(server):
     mapping = "/dev/mapper/twinblock-lower"
     server.run_script(
         f"""
-        dmsetup create lower --table "0 131072 linear {DISK} 0"
-        udevadm settle
+        {CREATE_LOWER_DEVICE}
         twinblock drive add target-1 /dev/mapper/lower --encrypt
         {RELOAD_TARGET}
         """
@@ -164,3 +176,30 @@ def test_removal_of_a_hung_drive_destroys_its_key(server):
         [ "$(ls /run/cluster/target-1/keys)" = audit.log ]
         """
     )
+
+
+def test_packaged_target_starts_without_a_hung_drive_and_opens_it_later(server):
+    create_cluster(server)
+    server.run_script(f"create_disk 1; {CREATE_LOWER_DEVICE}")
+    configure_packaged_target(server, "/dev/mapper/lower", "/dev/loop1")
+    server.run_script(
+        """
+        dmsetup remove --retry twinblock-lower twinblock-loop1
+        udevadm settle
+        dmsetup suspend --nolockfs lower
+        systemctl start --no-block twinblock-target
+        """
+    )
+    server.wait_for_drive_state("target-1", "/dev/mapper/twinblock-loop1", "up")
+    assert server.get_drive_states("target-1")["/dev/mapper/twinblock-lower"] == "failed"
+    # Without the udev event of a resume, as for a device that responds again.
+    server.run_script(
+        """
+        until grep -qs -e '--wait-for-hung-drive[s]' /proc/[0-9]*/cmdline; do sleep 0.5; done
+        rm /lib/udev/rules.d/90-twinblock-unlock.rules; udevadm control --reload
+        dmsetup resume lower
+        udevadm settle
+        cp /mnt/packaging/udev/* /lib/udev/rules.d/; udevadm control --reload
+        """
+    )
+    server.wait_for_drive_state("target-1", "/dev/mapper/twinblock-lower", "up")

@@ -31,6 +31,17 @@ def share_key_directory(server):
     )
 
 
+def unlist_drive(server, target_id):
+    server.run_script(
+        f"""
+        twinblock drive drain {target_id} {MAPPING}
+        set_drives {target_id} "'drive-1.img'"
+        kill -HUP $(cat /run/cluster/{target_id}/pid)
+        """
+    )
+    server.wait_for_drive_state(target_id, MAPPING, "down")
+
+
 def test_format_without_the_key_needs_a_released_lease(server):
     start_with_second_path(server)
     server.assert_refused(f"drive format /dev/loop2 {OTHER} --force", "cannot decrypt")
@@ -112,14 +123,7 @@ def test_removal_keeps_the_key_of_a_drive_that_was_formatted_for_another_target(
         """
     )
     server.wait_for_drive_state("target-1", MAPPING, "up")
-    server.run_script(
-        f"""
-        twinblock drive drain target-1 {MAPPING}
-        set_drives target-1 "'drive-1.img'"
-        kill -HUP $(cat /run/cluster/target-1/pid)
-        """
-    )
-    server.wait_for_drive_state("target-1", MAPPING, "down")
+    unlist_drive(server, "target-1")
     server.assert_refused(f"drive destroy-key {MAPPING} {OTHER}", "of target target-1 uses this key")
     server.run_script(
         f"twinblock drive add target-2 {MAPPING} --force; kill -HUP $(cat /run/cluster/target-2/pid)"
@@ -130,14 +134,7 @@ def test_removal_keeps_the_key_of_a_drive_that_was_formatted_for_another_target(
     )
 
     # No manager knows a drive that has only been formatted.
-    server.run_script(
-        f"""
-        twinblock drive drain target-2 {MAPPING}
-        set_drives target-2 "'drive-1.img'"
-        kill -HUP $(cat /run/cluster/target-2/pid)
-        """
-    )
-    server.wait_for_drive_state("target-2", MAPPING, "down")
+    unlist_drive(server, "target-2")
     server.run_script(f"twinblock drive add target-1 {MAPPING} --force")
     assert "it has been formatted as drive" in server.run_script(f"twinblock drive remove target-2 {MAPPING}")
 

@@ -44,6 +44,9 @@ void store_library_error(int level, const char* message, void* /*context*/) {
   if (level == CRYPT_LOG_ERROR) get_library_error() = boost::trim_copy(std::string(message));
 }
 
+// A search of all devices would wait for one that is hung.
+std::string get_device_link(const std::string& luks_uuid) { return "/dev/disk/by-uuid/" + luks_uuid; }
+
 // libcryptsetup returns a negative error number.
 Status check_result(int result, const std::string& operation) {
   const std::string message = std::exchange(get_library_error(), {});
@@ -241,16 +244,26 @@ Status DriveKeys::unlock_drive(const std::string& mapped_path) const {
   const bool has_mapping = is_existing_path(mapped_path);
   const Result<std::string> uuid = read_luks_uuid(mapped_path);
   if (!uuid.is_ok()) return has_mapping ? Status() : uuid.get_status();
-  const Result<std::string> key = read_key(mapped_path);
-  if (!key.is_ok()) return key.get_status();
-  // A search of all devices would wait for one that is hung.
-  const std::string device_path = "/dev/disk/by-uuid/" + *uuid;
+  const std::string device_path = get_device_link(*uuid);
   if (has_mapping) {
     const Result<bool> is_removed = remove_stale_mapping(mapped_path, device_path);
     if (!is_removed.is_ok() || !*is_removed) return is_removed.get_status();
   }
+  // libcryptsetup has no timeout.
+  if (probe_drive_identity(device_path).get_code() == ErrorCode::kTimeout)
+    return make_error(ErrorCode::kTimeout, "{} is hung", device_path);
   const Result<CryptDevice> device = load_header(device_path);
-  return device.is_ok() ? create_mapping(**device, mapped_path, *key) : device.get_status();
+  if (!device.is_ok()) return device.get_status();
+  const Result<std::string> key = read_key(mapped_path);
+  return key.is_ok() ? create_mapping(**device, mapped_path, *key) : key.get_status();
+}
+
+void DriveKeys::wait_for_device(const std::string& mapped_path) const {
+  const Result<std::string> uuid = read_luks_uuid(mapped_path);
+  if (!uuid.is_ok()) return;
+  const FileDescriptor device(open(get_device_link(*uuid).c_str(), O_RDONLY | O_DIRECT | O_CLOEXEC));
+  Buffer block(kBlockSize);
+  if (device.is_valid()) std::ignore = read(device.get(), block.data(), block.size());
 }
 
 Status DriveKeys::destroy_key(const std::string& mapped_path, const std::string& reason) const {

@@ -39,8 +39,11 @@ class DriveKeys {
   // Stores a new key durably, overwrites the start of the device with a header, and creates the mapping.
   Status encrypt_device(const std::string& device_path, const std::string& mapped_path,
                         uint32_t physical_sector_bytes) const;
-  // Creates the mapping, or replaces one whose device has returned under another device number.
+  // Creates the mapping, or replaces one whose device has returned under another device number. Fails with
+  // kTimeout if the device is hung. Not thread-safe, as libcryptsetup is not.
   Status unlock_drive(const std::string& mapped_path) const;
+  // Blocks until a read of the device has ended in any way.
+  void wait_for_device(const std::string& mapped_path) const;
   // Destroys the key, records that with `reason` in keys/audit.log, and removes the mapping.
   Status destroy_key(const std::string& mapped_path, const std::string& reason) const;
 

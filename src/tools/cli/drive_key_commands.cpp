@@ -3,6 +3,9 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 
+#include <future>
+#include <mutex>
+
 #include "base/quoted_text.h"
 #include "protocol/status_outage.h"
 #include "tools/cli/drive_aliases.h"
@@ -19,6 +22,7 @@ struct KeyOptions {
   std::string mapped_path;
   bool skips_last_copy_check = false;
   bool is_confirmed = false;
+  bool waits_for_hung_drives = false;
 };
 
 Status check_key_is_unlisted(const TargetConfig& config, const std::string& mapped_path) {
@@ -110,15 +114,23 @@ Status destroy_unused_key(const KeyOptions& options, const GlobalOptions& global
 Status unlock_drives(const KeyOptions& options, const GlobalOptions& global) {
   const Result<TargetConfig> config = load_target_config(options.config_path);
   if (!config.is_ok()) return config.get_status();
-  int failure_count = 0;
-  for (const std::string& path : config->drive_paths) {
-    const std::optional<std::string> mapped_path = resolve_mapped_path(path);
-    if (!mapped_path) continue;
-    if (const Status status = DriveKeys(*config).unlock_drive(*mapped_path); !status.is_ok()) {
-      fmt::print(stderr, "cannot unlock {}: {}\n", path, status);
-      ++failure_count;
+  const DriveKeys keys(*config);
+  std::mutex mutex;
+  const auto unlock_drive = [&](const std::string& mapped_path) {
+    for (;; keys.wait_for_device(mapped_path)) {
+      const std::scoped_lock lock(mutex);
+      const Status status = keys.unlock_drive(mapped_path);
+      if (!status.is_ok()) fmt::print(stderr, "cannot unlock {}: {}\n", mapped_path, status);
+      if (status.get_code() != ErrorCode::kTimeout || !options.waits_for_hung_drives) return status.is_ok();
     }
+  };
+  const auto policy = options.waits_for_hung_drives ? std::launch::async : std::launch::deferred;
+  std::vector<std::future<bool>> results;
+  for (const std::string& path : config->drive_paths) {
+    if (const std::optional<std::string> mapped_path = resolve_mapped_path(path))
+      results.push_back(std::async(policy, unlock_drive, *mapped_path));
   }
+  const auto failure_count = std::ranges::count(results, false, &std::future<bool>::get);
   if (failure_count > 0) return make_error(ErrorCode::kIoError, "{} drives stay locked", failure_count);
   print_message(global, "no listed drive is locked");
   return {};
@@ -137,6 +149,8 @@ const CommandRegistration kRegistration([](CommandLine& command_line) {
         ->type_name("FILE")
         ->capture_default_str();
   }
+  unlock.add_flag("--wait-for-hung-drives", options->waits_for_hung_drives,
+                  "Wait without a timeout for a device that completes no IO");
   destruction.add_option("PATH", options->mapped_path, "/dev/mapper/twinblock-NAME")
       ->required()
       ->check(make_nonempty_validator());
