@@ -158,7 +158,7 @@ bool RollbackGuard::has_running_replica() const {
   });
 }
 
-void RollbackGuard::accept_epoch() {
+void RollbackGuard::advance_history() {
   const Membership& members = group_.get_membership();
   const auto previous_replicas = std::exchange(known_replicas_, {});
   for (int index = 0; index < members.get_replica_count(); ++index) {
@@ -170,6 +170,11 @@ void RollbackGuard::accept_epoch() {
   accepted_record_ = group_.get_serialized_record();
   last_salvage_epoch_ = group_.get_last_salvage_epoch();
   has_served_after_rollback_ = false;
+}
+
+void RollbackGuard::accept_epoch() {
+  advance_history();
+  has_unchecked_blocks_ = false;
   admits_io_ = true;
   publish_verdict();
 }
@@ -196,7 +201,8 @@ void RollbackGuard::on_epoch_start() {
   // Targets refuse attachments in the other phases, so IO only waits there for the next epoch.
   admits_io_ = !group_.get_membership().is_serving;
   if (admits_io_) return publish_verdict();
-  if (!has_observations() || has_running_replica() || !is_rule_enabled(ProtocolRule::kC5))
+  if (!has_observations() || (has_running_replica() && !has_unchecked_blocks_) ||
+      !is_rule_enabled(ProtocolRule::kC5))
     return accept_epoch();
   // Without waiting for IO: later restarts, moves and writes can hide a rollback.
   io_state_.background_tasks.spawn(verify_in_background());
@@ -245,15 +251,21 @@ Task<Status> RollbackGuard::check_epoch(const EpochContext& context) {
   check_merge_sources(group_.get_retained_merge_sources());
   check_merge_sources(group_.get_recent_merge_sources());
   TWINBLOCK_CO_RETURN_IF_ERROR(co_await check_sequences(context));
+  const bool has_evidence = is_first_missed_merge_listed() && continues_accepted_history();
   bool are_known_blocks_unchanged = true;
   for (KnownBlock* block : {&newest_write_, &newest_read_}) {
     const Result<bool> is_unchanged = co_await check_block(context, *block);
+    // A reservation can refuse reads for longer than the record lists this merge.
+    if (is_unchanged.get_code() == ErrorCode::kReservationConflict && context.is_current() && has_evidence &&
+        (!has_served_after_rollback_ || is_resynchronized(false))) {
+      advance_history();
+      has_unchecked_blocks_ = true;
+    }
     if (!is_unchanged.is_ok()) co_return is_unchanged.get_status();
     are_known_blocks_unchanged &= *is_unchanged;
   }
   if (!context.is_current()) co_return ErrorCode::kStaleEpoch;
-  if (newest_write_.is_missing || newest_read_.is_missing || !is_first_missed_merge_listed() ||
-      !continues_accepted_history() ||
+  if (newest_write_.is_missing || newest_read_.is_missing || !has_evidence ||
       (has_served_after_rollback_ && !is_resynchronized(are_known_blocks_unchanged))) {
     mark_coverage("c5_refused");
     spdlog::error("attachment {} refuses epoch {} of group {}: its replicas may have gone backwards",

@@ -61,6 +61,8 @@ class RollbackGuard final : private MirrorGroup::EpochListener {
   bool has_stayed_in_sync(const KnownReplica& known) const;
   bool has_observations() const;
   bool has_running_replica() const;
+  // Makes the current epoch the base of the next check.
+  void advance_history();
   void accept_epoch();
   Task<> verify_in_background();
   Task<Status> check_epoch(const EpochContext& context);
@@ -86,6 +88,7 @@ class RollbackGuard final : private MirrorGroup::EpochListener {
   std::shared_ptr<const std::string> accepted_record_ = std::make_shared<const std::string>();  // Serialized.
   Epoch refused_epoch_{};
   bool has_served_after_rollback_ = false;  // A replica that has gone back was found in_sync.
+  bool has_unchecked_blocks_ = false;       // accepted_epoch_ has passed only the checks that need no read.
   Semaphore verification_lock_;
   bool is_checking_for_queues_ = false;
   uint64_t checked_request_id_ = 0;

@@ -23,7 +23,6 @@ def reserve_exclusive_access(volume, action, current_key, other_key=0):
     assert volume.call_function("change_reservation", change) == "OK"
 
 
-@known_issue("the reservation refuses the reads of the rollback check, so the attachment accepts no epoch")
 def test_excluded_standby_reads_after_many_restarts_of_both_mirrors(start_cluster, open_node):
     cluster, target_ids = start_with_one_group(start_cluster, targets=2)
     active, standby = (open_node(name).attach_volume("data") for name in ("active", "standby"))
@@ -37,8 +36,7 @@ def test_excluded_standby_reads_after_many_restarts_of_both_mirrors(start_cluste
         cluster.wait_until_healthy()
         assert active.read_block() == BLOCK
     reserve_exclusive_access(standby, PREEMPT, current_key=2, other_key=1)
-    with expect_defect():
-        assert standby.read_block() == BLOCK
+    assert standby.read_block() == BLOCK
 
 
 @known_issue("an idle node reconnects up to 4 s after a cut, because its connect attempt backs off")
