@@ -67,10 +67,11 @@ class BlockIo {
   // R8: an unsettled block keeps every version from its last settled one on, also across restarts. On a full
   // drive those versions have a reserve, and an unsettled overwrite beyond it waits up to 2 s for settles.
   //
-  // Returns the stored versions of one block that are intact data, zeros or "never written", hidden or not,
-  // highest first. Each result has one run. Of a replaced version, kRunUnsettled is only a hint, and one
+  // Returns the stored versions of the first block that are intact data, zeros or "never written", hidden or
+  // not, highest first. Each result has one run. Of a replaced version, kRunUnsettled is only a hint, and one
   // below the last settled version may remain. Zeros under a discard of several blocks may be missing.
-  virtual Task<Result<std::vector<RunBuffer>>> read_versions(BlockRange block) = 0;
+  // If none has data, all runs may extend over the following blocks of `range` that have the same versions.
+  virtual Task<Result<std::vector<RunBuffer>>> read_versions(BlockRange range) = 0;
 
   // R11: the kForeground writes of which this drive has stored or superseded every block. Each must have one
   // version. A write's version is durable with its last block, so call drain() first. A restart may lose the

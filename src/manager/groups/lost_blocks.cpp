@@ -34,6 +34,10 @@ void record_missed_salvage(ClusterState& state, Group& group, ReplicaAssignment&
   if (assignment.stored->complete_through_epoch() < group.get_active().last_salvage_epoch() &&
       !group.is_eligible(assignment) && !assignment.stored->has_missed_salvage())
     state.edit_assignment(group, assignment).set_has_missed_salvage(true);
+  // Its rejoin replaces that record, and recovered metadata has no other evidence.
+  if (assignment.stored->has_missed_salvage() && assignment.has_in_sync_record &&
+      !assignment.stored->was_in_sync())
+    state.edit_assignment(group, assignment).set_was_in_sync(true);
 }
 
 bool has_retained_data(const Group& group, const Drive& drive) {

@@ -43,9 +43,8 @@ Task<> run_preserving_write(AdmittedRequest request, RunList runs, Buffer data) 
   const RequestHeader& header = request.get_header();
   Replica& replica = request.get_replica();
   const auto reservation = request.reserve_memory(data.size() + size_t{kMaxDataBlockCount} * kBlockSize);
-  TargetDrive& drive = replica.get_drive();
   const auto check_access = [&] { return request.check_admission(); };
-  std::vector holders{make_local_holder(drive.get_store(), drive.get_scheduler(), check_access)};
+  std::vector holders{make_local_holder(replica.get_context(), check_access)};
   const auto store_marks = std::bind_front(store_repaired_marks, std::ref(replica), header, check_access);
   Status status =
       co_await preserve_versions(std::move(holders), 0, header.range.segment, to_span(runs), store_marks);

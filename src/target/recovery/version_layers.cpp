@@ -31,17 +31,18 @@ Task<Status> read_replaced_versions(BlockStore& store, BlockRange range, uint8_t
   RunBuffer unsettled;
   TWINBLOCK_CO_RETURN_IF_ERROR(co_await read_current_content(store, range, ReadMode::kMetadata, unsettled));
   result.covered_block_count = unsettled.covered_block_count;
-  uint32_t visited_block_count = 0;
+  uint32_t visited_run_count = 0;
   for (const BlockRun& run : unsettled.runs) {
     if (is_lost(run) ? !is_retaining_mark(run) : !run.has_flag(kRunUnsettled)) continue;
-    for (uint32_t block = run.first_block; block < run.get_end_block(); ++block) {
+    for (uint32_t block = run.first_block; block < run.get_end_block();) {
       if (result.data.size() == size_t{kMaxDataBlockCount} * kBlockSize ||
-          ++visited_block_count > kMaxRunCount) {
+          ++visited_run_count > kMaxRunCount) {
         result.covered_block_count = block - range.first_block;
         co_return Status();
       }
-      auto versions = co_await store.read_versions({range.segment, block, 1});
+      auto versions = co_await store.read_versions({range.segment, block, run.get_end_block() - block});
       if (!versions.is_ok()) co_return versions.get_status();
+      block += versions->empty() ? 1 : versions->front().covered_block_count;
       // Under a mark, only data is retained on purpose.
       if (is_lost(run))
         std::erase_if(*versions, [](const RunBuffer& version) { return version.data.empty(); });

@@ -53,13 +53,20 @@ Status append_read_runs(RunSpan runs, const RunBuffer& content, RunBuffer& batch
   return {};
 }
 
+bool was_complete(const pb::GroupRecord& group, const pb::Replica& replica) {
+  return replica.salvage_source().was_in_sync() ||
+         (group.phase() == pb::GROUP_PHASE_SALVAGING
+              ? replica.salvage_source().complete_through_epoch() != 0
+              : is_in_sync(replica) || replica.last_in_sync_epoch() != 0);
+}
+
 }  // namespace
 
-VersionHolder make_local_holder(BlockStore& store, DriveScheduler& scheduler,
-                                std::function<Status()> check_access) {
-  return {.read_layer = std::bind_front(read_version_layer, std::ref(store)),
-          .write_layer = std::bind_front(write_version_layer, std::ref(store), std::ref(scheduler),
-                                         std::move(check_access))};
+VersionHolder make_local_holder(ReplicaContext& context, std::function<Status()> check_access) {
+  return {.read_layer = std::bind_front(read_version_layer, std::ref(context.store)),
+          .write_layer = std::bind_front(write_version_layer, std::ref(context.store),
+                                         std::ref(context.scheduler), std::move(check_access)),
+          .was_complete = was_complete(context.group, context.get_own_replica())};
 }
 
 std::vector<VersionHolder> make_version_holders(ReplicaContext& context, VolumeId volume_id) {
@@ -70,15 +77,10 @@ std::vector<VersionHolder> make_version_holders(ReplicaContext& context, VolumeI
   for (int index = 0; index < context.group.replicas_size(); ++index) {
     holders.push_back(
         index == context.replica_index
-            ? make_local_holder(context.store, context.scheduler, check_volume)
+            ? make_local_holder(context, check_volume)
             : VersionHolder{.read_layer = std::bind_front(read_remote_layer, std::ref(context), index),
-                            .write_layer = std::bind_front(write_remote_layer, std::ref(context), index)});
-    const pb::Replica& replica = context.group.replicas(index);
-    holders.back().was_complete =
-        context.group.phase() == pb::GROUP_PHASE_SALVAGING
-            ? replica.salvage_source().was_in_sync() || replica.salvage_source().complete_through_epoch() != 0
-            : is_in_sync(replica) || replica.last_in_sync_epoch() != 0 ||
-                  replica.salvage_source().was_in_sync();
+                            .write_layer = std::bind_front(write_remote_layer, std::ref(context), index),
+                            .was_complete = was_complete(context.group, context.group.replicas(index))});
   }
   return holders;
 }

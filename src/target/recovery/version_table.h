@@ -16,8 +16,8 @@ struct VersionHolder {
   std::function<bool(const SegmentId&, const BlockRun&)> is_dropped{};
 };
 
-VersionHolder make_local_holder(BlockStore& store, DriveScheduler& scheduler,
-                                std::function<Status()> check_access);
+// The holder does not refer to `context`, and may outlast its epoch.
+VersionHolder make_local_holder(ReplicaContext& context, std::function<Status()> check_access);
 // By replica index.
 std::vector<VersionHolder> make_version_holders(ReplicaContext& context, VolumeId volume_id);
 

@@ -51,6 +51,31 @@ TEST_F(LostBlocksTest, FailedAcceptanceDoesNotApplyToALaterLoss) {
   EXPECT_FALSE(get_group().has_block_acceptance());
 }
 
+TEST_F(LostBlocksTest, ReplicaThatRestartsInItsRejoinAfterASalvageStillCountsAsOnceComplete) {
+  first->crash();
+  second->crash();
+  for (int count = 0; count < 2; ++count) add_target().start();
+  simulation.run_for(5s);
+  expect_admin("confirm_metadata {}");
+  set_copies_completing(true);
+  expect_admin(
+      fmt::format("salvage_volume {{ name: 'v' assumed_lost: ['{}', '{}'] }}", first->name, second->name));
+  ASSERT_TRUE(wait_for_health("ok"));
+  get_replica_target(0).drives[0].lost_blocks = {parse_message<pb::UnreadableBlocks>(
+      fmt::format("group_id: {} block_count: 1", get_group().group_id()))};
+  set_copies_completing(false);
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    first->crash();
+    simulation.run_for(2s);
+    first->start();
+    simulation.run_for(30s);
+    const pb::GroupRecord group = get_group();
+    const pb::Replica* replica = find_replica(group, first->drives[0].uuid);
+    ASSERT_NE(replica, nullptr);
+    EXPECT_TRUE(replica->salvage_source().was_in_sync()) << start_count;
+  }
+}
+
 // `first` was replaced by `third`, and returns. Both members have damaged data of a lost block.
 class RetainedDataTest : public LostBlocksTest {
  protected:
