@@ -33,6 +33,13 @@ void Replica::set_group_epoch(pb::GroupEpoch& confirmation, Epoch epoch) const {
   confirmation.set_drive_uuid(get_reported_drive_uuid());
 }
 
+pb::ReceivedVersions& Replica::report_received_versions(Epoch epoch) {
+  pb::ReceivedVersions& report = *shard_.reporter->get_pending_result().add_received_versions();
+  set_group_epoch(*report.mutable_replica(), epoch);
+  *report.mutable_versions() = drive_.get_store().get_received_versions(group_id_).encode();
+  return report;
+}
+
 void Replica::report_mirrored_writes(std::optional<VolumeId> volume_id) {
   pb::ReplicaWrites writes;
   for (const pb::VersionedRange& entry : mirrored_writes_.get_ranges()) {

@@ -90,10 +90,10 @@ void GroupReconciler::handle_update_result(const Shard& shard, const pb::TargetU
     });
   }
   for (const pb::ReceivedVersions& report : result.received_versions()) {
-    visit_assignments(
-        shard, report.replica().group_id(), [&](Group& /*group*/, ReplicaAssignment& assignment) {
-          assignment.progress.received_versions = std::make_shared<pb::ReceivedVersions>(report);
-        });
+    visit_assignments(shard, report.replica().group_id(), [&](Group& group, ReplicaAssignment& assignment) {
+      assignment.progress.received_versions = std::make_shared<pb::ReceivedVersions>(report);
+      if (report.fenced_volume_id() != 0) add_fence_reports(state_, group, report.fenced_volume_id());
+    });
   }
   handle_handover_results(state_, outbox_, shard, result);
   for (const pb::GroupEpoch& entry : result.installs())

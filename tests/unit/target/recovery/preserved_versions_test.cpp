@@ -74,6 +74,21 @@ TEST_F(PreservedVersionsTest, SalvageKeepsTheVersionsOfAllSourcesAndTheHighestIs
   EXPECT_EQ(result.accepted_ranges(0).size_bytes(), uint64_t{kBlockCount} * kBlockSize);
 }
 
+TEST_F(PreservedVersionsTest, VersionsUnderAnUnsettledDiscardAreListedAsRanges) {
+  write({0, 1}, make_write(5000, take_version(), 'a'));
+  write({0}, make_write(0, take_version(), 0, kBlockCount), false);
+  RawRequest request = make_request(Opcode::kRead, AttachmentId{}, 0, kBlockCount);
+  request.header.range = to_version_layer(request.header.range, {VersionKind::kReplaced, 1});
+  const RawReply reply = call(0, request);
+  EXPECT_EQ(reply.header.covered_block_count, kBlockCount);
+  EXPECT_EQ(reply.runs.size(), 3);
+  salvage_group({0});
+  activate_epoch({{0}});
+  EXPECT_EQ(read_versions(0, 4999), "");
+  EXPECT_EQ(read_versions(0, 5000), "a");
+  EXPECT_EQ(read_versions(0, 5001), "");
+}
+
 TEST_F(PreservedVersionsTest, BlankSourceSuppliesNoZeros) {
   salvage_group({2});
   const pb::AcceptanceResult result = accept_blocks({{2}});
@@ -105,6 +120,16 @@ TEST_F(PreservedVersionsTest, ReplicaThatMissedTheSalvageSuppliesItsVersions) {
     accept_blocks({{0}});
     EXPECT_EQ(read_block(0, 0), std::string(1, fill));
   }
+}
+
+TEST_F(PreservedVersionsTest, ReplicaThatGetsTheMarksByRepairSuppliesItsUnwrittenBlocks) {
+  salvage_group({2});
+  activate_epoch({{2}, {.target_index = 1, .join_epoch = record.epoch() + 1, .complete_through_epoch = 1}});
+  simulation.run_for(5s);
+  ASSERT_EQ(read_block(1, 0), "lost");
+  copy_replica(1);
+  accept_blocks({{2}});
+  EXPECT_EQ(read_block(2, 0), "zero");
 }
 
 TEST_F(PreservedVersionsTest, OverwriteFreesThemAndSurvivesTheAcceptance) {
@@ -165,6 +190,7 @@ TEST_F(PreservedVersionsTest, WriteThatAFenceHasDroppedIsKeptButNotAccepted) {
   activate_epoch({{1}});
   *record.mutable_kept_versions() = targets[1]->results.received_versions(0).versions();
   record.mutable_kept_versions()->set_last_report_epoch(1);
+  record.mutable_kept_versions()->add_complete_volume_ids(to_integer(kVolumeId));
   record.mutable_fence_history()->set_first_unfenced_epoch(2);
   restart_target(0);
   activate_epoch({{.target_index = 0, .complete_through_epoch = 1, .continuous_since_epoch = 2}},
@@ -187,6 +213,7 @@ TEST_F(PreservedVersionsTest, UnsettledWriteIsAcceptedIfNoSurvivorHasReported) {
 TEST_F(PreservedVersionsTest, ReportOfALaterEpochDropsNoWrite) {
   write({0, 1}, make_write(0, take_version(), 'u'), false);
   record.mutable_kept_versions()->set_last_report_epoch(2);
+  record.mutable_kept_versions()->add_complete_volume_ids(to_integer(kVolumeId));
   salvage_group({0});
   accept_blocks({{0}});
   EXPECT_EQ(read_block(0, 0), "u");
@@ -196,6 +223,7 @@ TEST_F(PreservedVersionsTest, ReportDropsNoWriteOfASourceWithoutAHistory) {
   activate_epoch({{0}, {2}});
   write({0, 2}, make_write(0, make_version(make_token(Epoch{2}, 1), 2), 'u'), false);
   record.mutable_kept_versions()->set_last_report_epoch(2);
+  record.mutable_kept_versions()->add_complete_volume_ids(to_integer(kVolumeId));
   salvage_group({2});
   accept_blocks({{2}});
   EXPECT_EQ(read_block(2, 0), "u");
