@@ -81,7 +81,8 @@ Status check_last_copies(const DriveList& drives) {
 bool is_vacated(const Drive* drive) {
   return !may_be_serving(*drive) || std::ranges::all_of(drive->groups, [&](const auto& entry) {
     const Group& group = *entry.second;
-    return !group.has_data() || group.health == Health::kUnavailable ||
+    return !group.has_data() ||
+           (group.health == Health::kUnavailable && get_wait_cause(group) != pb::WAIT_CAUSE_RECOVERING) ||
            (!is_named(group, *drive) && group.is_serving());
   });
 }

@@ -9,6 +9,8 @@ bool may_move_locally(const ClusterState& state, const Group& group, const Drive
   const ReplicaAssignment* assignment = group.find_assignment(source.get_uuid());
   // A dry run moves a group without adding an assignment.
   const bool has_unique_blocks = assignment != nullptr && may_hold_lost_versions(group, *assignment);
+  // R9: an earlier release cannot hand over between two drives of one shard.
+  if (source.shard == nullptr || source.shard->supported_feature_level < FeatureLevel::kLevel3) return false;
   return std::ssize(state.targets) <= group.get_copy_count() && !has_unique_blocks &&
          !has_unreadable_blocks(group) && std::ranges::all_of(group.allocations, [](const auto& allocation) {
            return allocation.drive->is_placeable();

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "manager/groups/automatic_salvage.h"
 #include "manager/groups/map_repair.h"
 #include "manager/groups/replica_trust.h"
 #include "manager/groups/salvage_sources.h"
@@ -50,6 +51,11 @@ void plan_salvage(EpochDraft& draft) {
     for (const ReplicaAssignment* assignment : rank_salvage_sources(draft.group))
       add_salvage_source(draft, *assignment);
   }
+  // The destination of an automatic salvage lacks only the latest writes, which may fit on a nearly full
+  // drive.
+  if (draft.record.is_automatic_salvage() && !is_map_repair(draft.record) &&
+      !draft.group.is_out_of_space(*draft.current_assignments.front()))
+    return;
   // The first replica stores the result. If nothing is left, a blank one marks every block as lost, which
   // makes the volume writable again.
   const auto has_space = [](const Drive* drive) { return has_physical_space(*drive, kMinSalvageSpaceBytes); };
@@ -67,7 +73,7 @@ void plan_salvage(EpochDraft& draft) {
 void plan_automatic_salvage(EpochDraft& draft) {
   draft.record.set_phase(pb::GROUP_PHASE_SALVAGING);
   draft.record.set_is_automatic_salvage(true);
-  for (const ReplicaAssignment* source : find_automatic_salvage_sources(draft.group))
+  for (const ReplicaAssignment* source : find_automatic_salvage_sources(draft.group, draft.state.get_time()))
     add_salvage_source(draft, *source);
 }
 

@@ -207,7 +207,8 @@ std::string RebalancePlanner::find_obstacle() const {
           continue;
         return fmt::format(
             "drive {} of {} stays empty: all {} usable targets have a copy, and a replica moves within its "
-            "target only if the other targets and copies are healthy; see `twinblock cluster status`",
+            "target only if that runs release 1.2.0 or later, and the other targets and copies are healthy; "
+            "see `twinblock cluster status`",
             quote_text(destination->stored->path()), source->target->get_name(), target_count);
       }
     }

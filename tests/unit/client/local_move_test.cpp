@@ -103,6 +103,19 @@ TEST_F(LocalMoveTest, LossOfTheMirrorNeedsNoOperator) {
   EXPECT_TRUE(read_bytes(clients_[index], kDataBytes) == make_bytes(9));
 }
 
+TEST_F(LocalMoveTest, GroupIsUnavailableWhileItsSalvageLacksAMajority) {
+  const int index = start_slow_move();
+  ASSERT_GE(index, 0);
+  get_mirror(index).shard.reset();
+  simulation_.run_for(20s);
+  EXPECT_EQ(get_status().health(), "unavailable");
+  pb::AdminRequest request;
+  request.mutable_salvage_volume()->set_name(get_volume_name(index));
+  const auto reply =
+      simulation_.run_task(admin_connection_->call_admin(request, administrator_.get_time() + 30s));
+  EXPECT_TRUE(reply.get_status().get_message().find("confirm-metadata") != std::string::npos);
+}
+
 TEST_F(LocalMoveTest, SourceRestoresBlocksThatAreDamagedOnTheMirror) {
   const int index = start_slow_move();
   ASSERT_GE(index, 0);

@@ -1,0 +1,62 @@
+// E3 and R6: which drive supplies the missing copy of a group.
+#include "unit/manager/layout_fixture.h"
+
+namespace twinblock::manager {
+namespace {
+
+using testing::Contains;
+using testing::HasSubstr;
+
+TEST_F(MirrorFixture, OriginalOfAThinVolumeRejoinsWhileMostDataIsUncopied) {
+  start();
+  first->crash();
+  simulation.run_for(3s);
+  get_replica_target(1).send_heartbeat(parse_message<pb::ShardHeartbeat>(
+      fmt::format("copies {{ group_id: {} total_bytes: 2048 compared_bytes: 1956 copied_bytes: 4 "
+                  "estimated_remaining_bytes: 92 }}",
+                  get_group().group_id())));
+  first->start();
+  simulation.run_for(3s);
+  EXPECT_THAT(describe_replicas(), Contains(first->name + " syncing"));
+}
+
+TEST_F(MirrorFixture, UnreachableReplicaLeavesAfterItsExclusionAlthoughThePoolIsOvercommitted) {
+  options.overcommit_ratio = 1;
+  start(2);
+  drive_bytes = 48 * kMiB;
+  for (int count = 0; count < 4; ++count) add_target().start();
+  for (const char* name : {"a", "b"}) EXPECT_OK(attach(add_node(name), "SHARED").get_status());
+  simulation.run_for(20s);
+  set_copies_completing(false);
+  for (int count = 0; count < 10; ++count) {
+    for (const StubNode& node : nodes) node.report_unreachable({first->name, second->name});
+    simulation.run_for(500ms);
+  }
+  simulation.run_for(60s);
+  ASSERT_THAT(get_status().DebugString(), HasSubstr("is slow"));
+  set_copies_completing(true);
+  simulation.run_for(30s);
+  EXPECT_THAT(describe_replicas(), testing::Each(testing::Not(testing::AnyOf(first->name, second->name))));
+}
+
+TEST_F(LayoutFixture, ReplicaDoesNotMoveWithinATargetOfAnEarlierRelease) {
+  start_processes(0);
+  for (int count = 0; count < 2; ++count) {
+    add_target().runs_previous_release = true;
+    targets.back().start();
+  }
+  simulation.run_for(3s);
+  bootstrap_cluster();
+  create_volumes(4, 512 * kMiB);
+  for (StubTarget& target : targets) {
+    target.drives.push_back({.uuid = target.name + "-drive-2", .capacity_bytes = drive_bytes});
+    target.register_again();
+  }
+  simulation.run_for(5s);
+  const pb::RebalancePlan plan = expect_admin("plan_rebalance {}").rebalance_plan();
+  EXPECT_EQ(plan.moves_size(), 0);
+  EXPECT_THAT(plan.obstacle(), HasSubstr("release 1.2.0"));
+}
+
+}  // namespace
+}  // namespace twinblock::manager
