@@ -26,11 +26,16 @@ class HalfWriteTest : public EvictionFixture {
     ASSERT_TRUE(wait_until([this] { return !get_replica_state(*first_); }));
   }
 
-  void fence_writer() {
+  void fence_half_write() {
+    delay_copies_from(*second_);
+    start_half_write();
+    writer_->process.pause();
+    replace_first_replica();
     pb::AdminRequest request;
     request.mutable_fence_node()->set_volume_name("data");
     request.mutable_fence_node()->set_node_name(writer_->process.get_name());
     run_admin(request);
+    fabric_.heal();
   }
 
   // Loses all members during their rebuild, and salvages the group from `first_`.
@@ -56,12 +61,7 @@ class HalfWriteTest : public EvictionFixture {
 };
 
 TEST_F(HalfWriteTest, AcceptanceSkipsAWriteThatAFenceHasDropped) {
-  delay_copies_from(*second_);
-  start_half_write();
-  writer_->process.pause();
-  replace_first_replica();
-  fence_writer();
-  fabric_.heal();
+  fence_half_write();
   accept_first_replica_alone();
   EXPECT_TRUE(read_block() == make_bytes(kOldValue));
 }
@@ -107,12 +107,7 @@ TEST_F(HalfWriteTest, AcceptanceSelectsAWriteThatWasResentAfterTheFenceOfAnother
 using KnownIssueOfHalfWrites = HalfWriteTest;
 
 TEST_F(KnownIssueOfHalfWrites, SalvageKeepsTheContentBelowAFencedWrite) {
-  delay_copies_from(*second_);
-  start_half_write();
-  writer_->process.pause();
-  replace_first_replica();
-  fence_writer();
-  fabric_.heal();
+  fence_half_write();
   second_->shard.reset();
   start_target(*first_);
   simulation_.run_for(5s);
