@@ -74,6 +74,7 @@ std::vector<VersionHolder> make_version_holders(ReplicaContext& context, VolumeI
     return context.is_deleted(volume_id) ? Status(ErrorCode::kNotFound) : Status();
   };
   std::vector<VersionHolder> holders;
+  holders.reserve(context.group.replicas_size());
   for (int index = 0; index < context.group.replicas_size(); ++index) {
     holders.push_back(
         index == context.replica_index
