@@ -16,3 +16,7 @@ new server with used disks.
 **Cost.** In that state, formatting a drive with other content needs `cluster confirm-metadata` or `--skip-last-copy-check`.
 
 **Test.** `test_unreadable_drive_is_not_formatted_while_the_metadata_may_lack_volumes` in `tests/cluster/operations/test_drive_command_guards.py`.
+
+**A regression.** A tester of this fix found that every forced format of a used disk then failed under a manager of release 1.1.0, which does not know the
+request. The command now accepts that answer, so the check takes effect once the leader is upgraded. `test_used_disk_is_formatted_under_an_earlier_release`
+shows it.

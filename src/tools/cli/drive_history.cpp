@@ -66,7 +66,9 @@ Status check_drive_history(UringEnvironment& environment, Drive& drive, const st
 Status check_metadata_complete(AdminSession& session) {
   pb::AdminRequest request;
   request.mutable_check_drive_content();
-  return session.send_request(request).get_status();
+  const Status status = session.send_request(request).get_status();
+  // A manager of release 1.1.0 does not know the command, and one of 1.2.0 accepts any empty content.
+  return status.get_code() == ErrorCode::kInvalidArgument ? Status() : status;
 }
 
 }  // namespace twinblock

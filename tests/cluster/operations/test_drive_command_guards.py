@@ -2,7 +2,8 @@
 
 import os
 
-from harness.machine import wait_until
+from harness.machine import TWINBLOCK, wait_until
+from harness.releases import supported_releases
 from maintenance_support import format_drive, start_with_one_group
 from metadata_support import kill_simultaneously, start_processes, wait_for_running_targets
 from operations_support import assert_refused
@@ -29,6 +30,20 @@ def test_unreadable_drive_is_not_formatted_while_the_metadata_may_lack_volumes(s
     assert_refused(format_drive(cluster, mirror_ids[0]), "the metadata may lack volumes")
     cluster.run("cluster", "confirm-metadata")
     wait_until(lambda: format_drive(cluster, mirror_ids[0]).returncode == 0, "the format")
+
+
+@supported_releases
+def test_used_disk_is_formatted_under_an_earlier_release(stopped_cluster, release_directory):
+    cluster = stopped_cluster
+    cluster.binary_path = release_directory / "twinblock"
+    cluster.start(targets=2, drive_size="64M")
+    cluster.create_volume("data", "4M")
+    cluster.wait_until_healthy()
+    cluster.binary_path = TWINBLOCK
+    path = cluster.work_directory / "used.img"
+    path.write_bytes(b"used" * (1 << 18))
+    os.truncate(path, 64 << 20)
+    cluster.run("drive", "add", "target-1", path, force=True)
 
 
 def test_repeated_removal_reloads_the_target(start_cluster):
