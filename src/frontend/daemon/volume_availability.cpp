@@ -1,8 +1,9 @@
 #include "frontend/daemon/volume_availability.h"
 
+#include <set>
+
 #include "frontend/daemon/cancellable_task.h"
 #include "io/task_errors.h"
-#include "protocol/volume_layout.h"
 
 namespace twinblock {
 namespace {
@@ -15,18 +16,31 @@ Task<Status> read_block(Attachment& attachment, uint64_t volume_block) {
 }
 
 Task<Status> read_each_group(Environment& environment, Attachment& attachment) {
-  const VolumeLayout layout(attachment.get_volume_state().volume());
   Status first_error;
   TaskScope reads(environment);
-  for (const GroupId group_id : layout.get_group_ids()) {
-    const uint64_t volume_block = layout.get_volume_block(layout.list_segments(group_id).front().segment, 0);
+  for (const uint64_t volume_block : list_first_blocks(attachment.get_volume_state().volume()))
     reads.spawn(store_first_error(read_block(attachment, volume_block), first_error));
-  }
   co_await reads.wait_for_all();
   co_return first_error;
 }
 
 }  // namespace
+
+// The first stripe of an extent has a unit in each of its groups. A large volume has too many segments to
+// list.
+std::vector<uint64_t> list_first_blocks(const pb::VolumeRecord& volume) {
+  std::vector<uint64_t> blocks;
+  std::set<uint32_t> group_ids;
+  uint64_t extent_block = 0;
+  for (const pb::VolumeExtent& extent : volume.extents()) {
+    for (int column = 0; column < extent.group_ids_size(); ++column) {
+      if (group_ids.insert(extent.group_ids(column)).second)
+        blocks.push_back(extent_block + column * uint64_t{kStripeUnitBlockCount});
+    }
+    extent_block += extent.column_block_count() * extent.group_ids_size();
+  }
+  return blocks;
+}
 
 Task<Status> check_volume_available(Environment& environment, Attachment& attachment,
                                     std::function<bool()> should_cancel) {
