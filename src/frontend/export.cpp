@@ -49,6 +49,12 @@ Status Export::record_relay() {
   return {};
 }
 
+bool Export::has_possible_relay() const {
+  return std::ranges::any_of(sessions_, [](const AutoUnlinkHook& session) {
+    return static_cast<const ExportSession&>(session).may_be_relay();
+  });
+}
+
 void Export::fail(std::string_view cause) {
   if (!status_.is_ok()) return;
   has_failed_ = true;

@@ -59,6 +59,7 @@ class Export {
   // that durable, and is called until it has succeeded.
   void set_relay_callback(std::function<Status()> callback) { relay_callback_ = std::move(callback); }
   Status record_relay();
+  bool has_possible_relay() const;  // Among its open sessions.
   // The running requests and unsent replies of its connections.
   size_t& get_buffered_bytes() { return buffered_bytes_; }
   uint64_t get_successful_write_count() const { return successful_write_count_; }

@@ -68,6 +68,7 @@ class ExportRegistry {
     // Whether its saved connections of that kind may be a failed export's. See find_ambiguous_connections().
     bool has_ambiguous_clients = false;
     bool has_ambiguous_device = false;
+    bool has_unknown_clients = false;  // See find_local_clients().
     // By ExportRecord.nvme_host_ids. Empty for a host that has not connected to this process.
     std::map<std::string, std::optional<uint16_t>> nvme_controller_ids;
     std::unique_ptr<TaskScope> resizes;  // Null until the first resize.
@@ -76,6 +77,8 @@ class ExportRegistry {
     bool is_waiting() const;
   };
 
+  void mark_clients_local(Entry& entry);
+  Task<> find_local_clients(std::string volume_name);
   Status create_export(Entry& entry, std::unique_ptr<Attachment>& attachment, bool is_new_export);
   Task<Status> open_export(Entry& entry, pb::DaemonAttachRequest request, std::function<bool()> is_abandoned);
   // Runs `start`, which may read the partition table, and fails if that stalls.
@@ -123,6 +126,7 @@ class ExportRegistry {
   WaitQueue resumption_ends_{environment_};
   TaskScope releases_{environment_};  // Of the attachments of exports that failed to resume.
   TaskScope resumptions_{environment_};
+  TaskScope conversions_{environment_};
 };
 
 }  // namespace twinblock

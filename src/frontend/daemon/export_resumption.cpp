@@ -23,6 +23,10 @@ constexpr Duration kResumePollInterval = 2ms;
 // A planned restart is refused while a request with an extended timeout takes longer.
 constexpr Duration kMaxLatencyForRestart = 5s;
 constexpr Duration kSaveRetryDelay = 1s;
+constexpr uint32_t kFirstVersionWithLocalClients = 4;
+// Longer than the classification of a peer that release 1.1.0 has left unclassified.
+constexpr Duration kClassificationTimeout = 5s;
+constexpr Duration kClassificationPollInterval = 100ms;
 
 Task<> release_export(std::shared_ptr<Export> exported) { std::ignore = co_await exported->detach(); }
 
@@ -40,6 +44,7 @@ Task<> ExportRegistry::resume(const pb::DaemonState& state, TimePoint deadline) 
   for (const pb::ExportRecord& record : state.exports()) {
     Entry& entry = entries_[record.volume_name()] = {
         .record = record, .device = platform_.make_device(record, nbd_connections_), .is_resuming = true};
+    entry.has_unknown_clients = state.is_drained() && state.format_version() < kFirstVersionWithLocalClients;
     for (const std::string& host_id : record.nvme_host_ids())
       entry.nvme_controller_ids[host_id] = std::nullopt;
   }
@@ -173,8 +178,28 @@ Task<> ExportRegistry::resume_export(Entry& entry, bool is_planned_restart) {
   resume_connections(entry.record.volume_name());
   // The volume may have grown while no daemon ran.
   if (entry.exported != nullptr) handle_resize(entry);
+  if (entry.has_unknown_clients) conversions_.spawn(find_local_clients(entry.record.volume_name()));
   nvme_server_.end_resumption(entry.record.instance_id());
   resumption_ends_.notify_all();
+}
+
+// Releases 1.1.0 and 1.2.0 did not record whether an export has had a relay. One that matters is still
+// connected, or has left an interruption, an NVMe host or write records.
+Task<> ExportRegistry::find_local_clients(std::string volume_name) {
+  const TimePoint deadline = environment_.get_time() + kClassificationTimeout;
+  for (; environment_.get_time() < deadline; co_await sleep_for(environment_, kClassificationPollInterval)) {
+    const auto position = entries_.find(volume_name);
+    if (position == entries_.end()) co_return;
+    Entry& entry = position->second;
+    if (entry.exported == nullptr || !entry.get_failure().empty() || entry.record.has_only_local_clients() ||
+        !entry.has_unknown_clients || entry.record.nbd_client_loss() == pb::NBD_CLIENT_LOSS_INTERRUPTED ||
+        !entry.record.nvme_host_ids().empty() || entry.exported->get_resend_records().has_abandoned_writes())
+      co_return;
+    if (entry.exported->has_possible_relay()) continue;
+    mark_clients_local(entry);
+    std::ignore = co_await save_state_in_batch();
+    co_return;
+  }
 }
 
 Task<Status> ExportRegistry::resume_attachment(Entry& entry) {
@@ -258,6 +283,7 @@ void ExportRegistry::resume_nbd_connection(Entry& entry, std::unique_ptr<Stream>
 
 Task<> ExportRegistry::suspend(pb::DaemonState& state) {
   TWINBLOCK_CHECK(check_resumed().is_ok());
+  conversions_.cancel_all();
   for (auto& [name, entry] : entries_) {
     if (entry.exported == nullptr) continue;
     entry.exported->set_resize_callback({});

@@ -74,6 +74,7 @@ class ExportSession : public AutoUnlinkHook {
     ignores_delivery_ = may_be_relay();
     if (may_be_relay()) std::ignore = export_->record_relay();  // Each write repeats it.
   }
+  bool may_be_relay() const { return peer_kind_ && !trusts_delivery(); }
   void set_peer_process(const PeerProcess& process);
   // F5: an original can wait unparsed on a connection that this session replaces. A new session calls the
   // first function once its peer is known, and starts no command while the second returns true.
@@ -104,7 +105,6 @@ class ExportSession : public AutoUnlinkHook {
 
   // The reader is known to be the client. Linux's nbd driver reuses a cookie now and then, by chance.
   bool trusts_delivery() const { return peer_kind_ && is_direct_client(*peer_kind_); }
-  bool may_be_relay() const { return peer_kind_ && !trusts_delivery(); }
   bool has_resend_window() const {
     return has_linux_client_ || !peer_kind_ || resends_within_window(*peer_kind_);
   }

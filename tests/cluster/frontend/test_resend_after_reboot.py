@@ -8,8 +8,11 @@ import nbd
 import pytest
 
 from frontend_support import Daemon, connect_nbd
+from harness.machine import wait_until
+from harness.releases import supported_releases
 from pipelined_nbd_support import NEW_BLOCK, OLD_BLOCK, PipelinedNbdClient
 from resend_support import read_and_overwrite, start_proxy
+from upgrade_support import install_binary, upgrade_daemon
 
 
 def replace_saved_boot_id(daemon):
@@ -114,3 +117,24 @@ def test_reader_behind_a_relay_reaches_no_other_volume_after_a_power_loss(cluste
     daemon.attach(cluster.create_volume("volume"), mode="read-only")
     with pytest.raises(nbd.Error):
         connect_nbd(daemon.get_uri(export_name))
+
+
+@supported_releases
+@pytest.mark.parametrize("has_relay", [False, True])
+def test_upgraded_export_loses_its_name_at_a_power_loss_only_with_a_relay(
+    cluster, release_directory, has_relay
+):
+    install_binary(cluster, release_directory / "twinblock")
+    daemon = Daemon(cluster)
+    daemon.attach(cluster.create_volume("volume"))
+    socket_path = cluster.work_directory / "relay.sock" if has_relay else daemon.socket_path
+    if has_relay:
+        start_proxy(cluster, f"UNIX-LISTEN:{socket_path}", f"UNIX-CONNECT:{daemon.socket_path}")
+    client = PipelinedNbdClient(socket_path)
+    upgrade_daemon(daemon, "planned")
+    assert client.write_bytes(OLD_BLOCK) == 0
+    if not has_relay:
+        wait_until(lambda: not list(cluster.work_directory.glob("persistent/*")), "the classification")
+    daemon.process.kill()
+    reboot_without_state(daemon)
+    assert (daemon.attach("volume", preempt=True)["nbd_export"] != "volume") == has_relay
