@@ -39,7 +39,8 @@ def test_excluded_standby_reads_after_many_restarts_of_both_mirrors(start_cluste
     assert standby.read_block() == BLOCK
 
 
-@known_issue("an idle node reconnects up to 4 s after a cut, because its connect attempt backs off")
+# It depends on the phases of the pings and of the SYN retransmissions.
+@known_issue("an idle node reconnects up to 4 s after a cut, because its connect attempt backs off", False)
 def test_idle_attachment_outlasts_a_cut_below_its_fence_timeout(start_cluster, open_node):
     cluster, _ = start_with_one_group(start_cluster, targets=2)
     cluster.run("volume", "update", "data", fence_timeout=f"{FENCE_TIMEOUT_SECONDS}s")
