@@ -31,6 +31,27 @@ TEST_F(BlockStoreTest, IdentifiesBlankForeignAndNewerDrives) {
             ErrorCode::kAlreadyExists);
 }
 
+TEST(InterruptedFormat, LeavesASmallDriveBlankOrFormatted) {
+  for (const uint32_t alignment_bytes : {kSectorSize, kBlockSize}) {
+    StoreHarness harness(16 << 20, {}, alignment_bytes);
+    harness.stop();
+    harness.disk->write_bytes(0, std::array<std::byte, size_t{2} * kBlockSize>{});
+    EXPECT_EQ(harness.open().get_code(), ErrorCode::kDataLoss) << "a drive that was opened is not blank";
+    harness.disk->erase_content();
+    std::vector<std::shared_ptr<sim::Disk>> images;
+    harness.disk->write_observer = [&] { images.push_back(harness.disk->clone()); };
+    harness.format();
+    harness.disk->write_observer = {};
+    for (size_t index = 0; index < 4 * images.size(); ++index) {
+      harness.stop();
+      harness.disk = images[index / 4]->clone();
+      harness.disk->lose_power(static_cast<sim::Disk::PowerLoss>(index % 4));
+      const Status status = harness.open();
+      EXPECT_TRUE(status.is_ok() || status.get_code() == ErrorCode::kNotFound) << status.get_message();
+    }
+  }
+}
+
 TEST_F(BlockStoreTest, FormattingAgainHidesTheOldLog) {
   write({0, 4, 1});
   store.reset();
