@@ -269,7 +269,7 @@ void ClusterState::index_name(Volume& volume) {
       (volume.is_retained() ? retained_volumes : volumes_by_name).emplace(volume.get_name(), &volume);
   if (is_new) return;
   const bool has_priority =
-      get_name_priority(volume.get_state()) > get_name_priority(entry->second->get_state());
+      get_name_priority(volume.get_record()) > get_name_priority(entry->second->get_record());
   duplicate_name_ids.insert((has_priority ? std::exchange(entry->second, &volume) : &volume)->get_id());
 }
 
@@ -286,7 +286,7 @@ void ClusterState::set_volume_name(Volume& volume, const std::string& name, uint
     stored.add_unfenced_names(volume.get_name());
   pb::VolumeRecord& record = *stored.mutable_state()->mutable_volume();
   record.set_name(name);
-  record.set_naming_revision(cluster->revision() + 1);
+  record.set_naming_revision(get_naming_revision(*this));
   record.set_retention_seconds(retention_seconds);
   stored.clear_elapsed_retention_seconds();
   stored.clear_requires_manual_purge();

@@ -6,8 +6,12 @@
 
 namespace twinblock::manager {
 
-std::tuple<bool, uint64_t, uint64_t> get_name_priority(const pb::VolumeState& state) {
-  return {!state.attachments().empty(), state.volume().naming_revision(), state.volume().volume_id()};
+uint64_t get_naming_revision(const ClusterState& state) {
+  return state.get_feature_level() >= FeatureLevel::kLevel4 ? state.cluster->revision() + 1 : 0;
+}
+
+std::pair<uint64_t, uint64_t> get_name_priority(const pb::VolumeRecord& volume) {
+  return {volume.naming_revision(), volume.volume_id()};
 }
 
 std::string generate_unique_name(const pb::VolumeRecord& volume,

@@ -71,6 +71,17 @@ bool count_match(const auto& query, pb::AdminReply& reply) {
   return index >= query.offset() && (query.limit() == 0 || index - query.offset() < query.limit());
 }
 
+void add_confirmation(const ClusterState& state, const Volume& volume, pb::VolumeSummary& summary) {
+  // M5. Until a recovered volume has served, an absent drive may have a newer record.
+  const bool is_unconfirmed =
+      volume.stored->unconfirmed_version() != 0 || volume.stored->recovered_version() != 0;
+  // A leader of an earlier release does not mark its changes.
+  const bool are_changes_marked =
+      state.get_feature_level() >= FeatureLevel::kLevel4 && volume.get_record().content_version() != 0;
+  if (is_unconfirmed || are_changes_marked || volume.stored_version >= volume.get_version())
+    summary.set_is_confirmed(!is_unconfirmed);
+}
+
 pb::VolumeSettings get_volume_settings(const pb::VolumeRecord& record) {
   pb::VolumeSettings settings;
   settings.set_stripe_width(record.stripe_width());
@@ -101,7 +112,10 @@ pb::VolumeSummary Inventory::summarize_volume(const Volume& volume) const {
   pb::VolumeSummary summary;
   summary.set_name(record.name());
   if (volume.is_retained()) {
-    summary.set_remaining_retention_seconds(volume.get_remaining_retention() / 1s);
+    // The leader adds this interval in its next tick.
+    const Duration uncounted_time = state_.get_time() - volume.retention_update_time;
+    summary.set_remaining_retention_seconds(
+        std::max<int64_t>((volume.get_remaining_retention() - uncounted_time) / 1s, 0));
     summary.set_requires_manual_purge(volume.requires_manual_purge());
   }
   summary.set_volume_id(record.volume_id());
@@ -141,10 +155,7 @@ pb::AdminReply Inventory::list_volumes(const pb::VolumeQuery& query,
     // In any other list, the suffix distinguishes it from the volume that has its name now.
     if (query.deleted()) summary.set_name(get_name_before_deletion(summary.name()));
     if (query.settings()) *summary.mutable_settings() = get_volume_settings(volume->get_record());
-    // An earlier release has not recorded whether its last change is unconfirmed.
-    if (query.settings() &&
-        (volume->get_record().content_version() != 0 || volume->stored_version >= volume->get_version()))
-      summary.set_is_confirmed(volume->stored->unconfirmed_version() == 0);
+    if (query.settings()) add_confirmation(state_, *volume, summary);
     if (query.page_size_bytes() != 0) page_bytes += summary.ByteSizeLong();
     if (parse_health(summary.health()) == Health::kDegraded && unreadable_ids.contains(volume->get_id()))
       summary.set_health(get_health_name(Health::kUnavailable));

@@ -65,8 +65,10 @@ class VolumeReconciler {
 
 // M5. An absent drive may have a record with a higher content version, because this one precedes the last
 // metadata recovery or has none. A command that changes no value must then outrank that record too.
+// Until the volume has served again, no such command succeeds, so it must not hide what those drives have.
 inline bool may_have_outdated_content(const ClusterState& state, const Volume& volume) {
-  return volume.get_record().content_version() <= state.cluster->recovery_base_id();
+  return volume.get_record().content_version() <= state.cluster->recovery_base_id() &&
+         volume.stored->recovered_version() == 0;
 }
 
 }  // namespace twinblock::manager

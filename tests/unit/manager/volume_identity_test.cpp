@@ -40,6 +40,23 @@ class VolumeIdentityTest : public RecoveryFixture {
     EXPECT_TRUE(wait_for_health("ok"));
     return message;
   }
+  // A spare target that is down keeps the cluster at feature level 3.
+  void start_during_upgrade() {
+    options.groups_per_volume = 1;
+    start_cluster(7);
+    crash_manager(0);
+    targets.back().crash();
+    pb::StoredCluster cluster;
+    ASSERT_TRUE(cluster.ParseFromString(metadata.content.at("cluster")));
+    cluster.set_feature_level(3);
+    metadata.content.at("cluster") = cluster.SerializeAsString();
+    start_manager_process(0);
+    simulation.run_for(15s);
+    ASSERT_EQ(get_status().feature_level(), 3);
+  }
+  bool is_first_volume_confirmed() {
+    return expect_admin("list_volumes { settings: true }").volumes(0).is_confirmed();
+  }
   // Precondition: the manager is down.
   void edit_stored_volume(uint64_t id, const std::function<void(pb::VolumeRecord&)>& edit_record);
 };
@@ -220,6 +237,69 @@ TEST_F(VolumeIdentityTest, RecoveryLeavesANameToItsLastOwner) {
   expect_admin("undelete_volume { name: 'v' volume_id: 1 }");
   lose_and_recover_metadata(absent_targets);
   EXPECT_THAT(list_volume_ids(), ElementsAre(Pair("v", 1), Pair("v.2", 2)));
+}
+
+TEST_F(VolumeIdentityTest, AttachmentOnCutTargetsGivesNoClaimToAName) {
+  start(5);
+  ASSERT_TRUE(attach(add_node("node-1"), "EXCLUSIVE").is_ok());
+  for (StubTarget* target : {first, second})
+    simulation.get_fabric().partition(get_process(*target), managers[0].process);
+  simulation.run_for(20s);
+  expect_timeout("fence_node { volume_name: 'v' node_name: 'node-1' }");
+  expect_timeout("rename_volume { name: 'v' new_name: 'w' }");
+  create_volume("v");
+  crash_manager(0);
+  simulation.get_fabric().heal();
+  set_copies_completing(true);
+  lose_and_recover_metadata();
+  EXPECT_THAT(list_volume_ids(), ElementsAre(Pair("v", 2), Pair("v.1", 1)));
+}
+
+TEST_F(VolumeIdentityTest, NameFromAnEarlierLeaderIsNotOutranked) {
+  start_during_upgrade();
+  create_volume("v");
+  create_volume("w");
+  crash_manager(0);
+  edit_stored_volume(2, [](pb::VolumeRecord& record) {
+    record.set_name("v");
+    record.clear_naming_revision();
+  });
+  start_manager_process(0);
+  simulation.run_for(15s);
+  EXPECT_THAT(list_volume_ids(), ElementsAre(Pair("v", 2), Pair("v.1", 1)));
+}
+
+TEST_F(VolumeIdentityTest, ChangeOfAnEarlierLeaderIsNotListedAsConfirmed) {
+  start_during_upgrade();
+  create_volume("v");
+  EXPECT_TRUE(is_first_volume_confirmed());
+  const std::vector<StubTarget*> absent_targets = list_group_targets("v");
+  crash_manager(0);
+  crash_targets(absent_targets);
+  edit_stored_volume(1, [](pb::VolumeRecord& record) { record.set_is_protected(true); });
+  start_manager_process(0);
+  simulation.run_for(15s);
+  EXPECT_FALSE(is_first_volume_confirmed());
+}
+
+TEST_F(VolumeIdentityTest, RecordOfAForcedRecoveryIsUnconfirmed) {
+  options.groups_per_volume = 2;
+  start_cluster(5);
+  create_volume("v");
+  const std::vector<StubTarget*> current_targets = list_group_targets("v", 0);
+  const std::vector<StubTarget*> outdated_targets = list_group_targets("v", 1);
+  crash_targets(outdated_targets);
+  expect_admin("update_volume { name: 'v' is_protected: true }");
+  crash_manager(0);
+  for (StubTarget* target : outdated_targets) target->start();
+  force_recovery(current_targets);
+  EXPECT_FALSE(is_first_volume_confirmed());
+  expect_timeout("update_volume { name: 'v' }");
+  start_targets(current_targets);
+  expect_admin("recover_metadata {}");
+  ASSERT_TRUE(wait_for_health("ok"));
+  EXPECT_TRUE(show_volume("v").volume().volume().is_protected());
+  EXPECT_TRUE(is_first_volume_confirmed());
 }
 
 TEST_F(VolumeIdentityTest, LeaderRenamesAStoredVolumeWithADuplicateName) {
