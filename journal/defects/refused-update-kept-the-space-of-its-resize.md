@@ -10,9 +10,11 @@ command freed it. Growth with fewer copies was refused although it fitted.
 **Fix.** One step sets the copy count and allocates the extent with it, so the allocation counts the pending copies. A refusal restores the
 count before anything is committed.
 
-**Rejected.** A distributed extent cannot be withdrawn, because a metadata recovery would restore it.
+**Rejected.** A distributed extent cannot be withdrawn, because a metadata recovery would restore it. The first fix always allocated with
+the new count. A second tester, also a model, showed that this refuses growth with fewer copies on three targets, where only two copies need
+a rebuild reserve. A falling count therefore tries the old one too.
 
 **Cost.** If such an update times out, or a concurrent command makes it fail while it waits for the targets, the new copy count stays, as
 the extent always did.
 
-**Test.** `ResizeTest.FinalSizeMustFitWithTheFinalCopyCount`.
+**Test.** `ResizeTest.FinalSizeMustFitWithTheFinalCopyCount` and `GrowsWithFewerCopiesWhileTheSurplusOnesFillTheReserve`.

@@ -52,5 +52,14 @@ TEST_F(ResizeTest, FinalSizeMustFitWithTheFinalCopyCount) {
   EXPECT_EQ(update_volume(5 * kGiB, 2), ErrorCode::kOk);
 }
 
+TEST_F(ResizeTest, GrowsWithFewerCopiesWhileTheSurplusOnesFillTheReserve) {
+  start_cluster(3);
+  create_volume("v", 3 * kGiB, 3);
+  const uint64_t size_bytes = 3 * kGiB + 128 * kMiB;
+  expect_admin(fmt::format("update_volume {{ name: 'v' size_bytes: {} copy_count: 2 }}", size_bytes));
+  simulation.run_for(10s);
+  EXPECT_EQ(get_status().provisioned_bytes(), 2 * size_bytes);
+}
+
 }  // namespace
 }  // namespace twinblock::manager
