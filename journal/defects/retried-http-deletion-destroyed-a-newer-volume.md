@@ -18,4 +18,5 @@ its tests and fail in production.
 **Cost.** HTTP clients that send a key with these three requests must add `volume_id`, or they get status 400. A retry of a retention can
 still act again if it is older than the log and than 16 name changes of its volume.
 
-**Test.** `test_http_deletion_with_a_key_requires_a_volume_id` and `VolumeIdentityTest.LateRetryOfADeletionUndoesNoUndelete`.
+**Test.** `test_http_deletion_with_a_key_requires_a_volume_id` and `LateRetryTest.DeletionUndoesNoUndelete`.
+The remaining case is the expected failure `KnownIssueOfLateRetries`.

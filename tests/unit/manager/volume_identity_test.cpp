@@ -1,4 +1,6 @@
 // A volume keeps its identity and its last settings through renames, retentions and metadata recoveries.
+#include <gtest/gtest-spi.h>
+
 #include "manager/metadata.pb.h"
 #include "unit/manager/recovery_fixture.h"
 
@@ -109,19 +111,40 @@ TEST_F(VolumeIdentityTest, RetentionPausesWhileAnUndeleteIsRefused) {
   EXPECT_THAT(list_volume_ids(true), IsEmpty());
 }
 
-TEST_F(VolumeIdentityTest, LateRetryOfADeletionUndoesNoUndelete) {
-  start();
-  const std::string deletion = "retain_volume { name: 'v' volume_id: 1 retention_seconds: 10 }";
-  const auto send_deletion = [&] {
-    return simulation.run_task(managers[0].manager->execute_admin_request(
-        {.role = Role::kAdministrator, .name = "administrator"},
-        parse_message<pb::AdminRequest>("idempotency_key: 7 may_be_resend: true " + deletion)));
-  };
-  EXPECT_OK(send_deletion().get_status());
-  expect_admin("undelete_volume { name: 'v' }");
-  for (int count = 0; count < 8300; ++count) expect_admin("cancel_rebalance {}");
-  EXPECT_EQ(send_deletion().get_code(), ErrorCode::kTimeout);
+class LateRetryTest : public VolumeIdentityTest {
+ protected:
+  // Retries the deletion of "v" after an undelete, `rename_count` renames and a rotation of the command log.
+  ErrorCode retry_deletion(int rename_count) {
+    start();
+    const auto send_deletion = [&] {
+      return simulation.run_task(managers[0].manager->execute_admin_request(
+          {.role = Role::kAdministrator, .name = "administrator"},
+          parse_message<pb::AdminRequest>(
+              "idempotency_key: 7 may_be_resend: true "
+              "retain_volume { name: 'v' volume_id: 1 retention_seconds: 1000 }")));
+    };
+    EXPECT_OK(send_deletion().get_status());
+    expect_admin("undelete_volume { name: 'v' }");
+    for (int count = 0; count < rename_count; count += 2) {
+      expect_admin("rename_volume { name: 'v' new_name: 'w' }");
+      expect_admin("rename_volume { name: 'w' new_name: 'v' }");
+    }
+    for (int count = 0; count < 8300; ++count) expect_admin("cancel_rebalance {}");
+    return send_deletion().get_code();
+  }
+};
+
+TEST_F(LateRetryTest, DeletionUndoesNoUndelete) {
+  EXPECT_EQ(retry_deletion(14), ErrorCode::kTimeout);
   EXPECT_THAT(list_volume_ids(), ElementsAre(Pair("v", 1)));
+}
+
+using KnownIssueOfLateRetries = LateRetryTest;
+
+TEST_F(KnownIssueOfLateRetries, DeletionUndoesNoUndeleteAfterManyRenames) {
+  const ErrorCode code = retry_deletion(16);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(code, ErrorCode::kOk) << "the retry has deleted the volume",
+                          "has deleted");
 }
 
 TEST_F(VolumeIdentityTest, InterruptedNameChangesContinueUnderTheNextLeader) {
