@@ -1,6 +1,7 @@
 #include "manager/groups/local_move.h"
 
 #include "manager/groups/lost_blocks.h"
+#include "manager/groups/omitted_data.h"
 #include "manager/groups/unreadable_blocks.h"
 
 namespace twinblock::manager {
@@ -12,9 +13,9 @@ bool may_move_locally(const ClusterState& state, const Group& group, const Drive
   // R9: an earlier release cannot hand over between two drives of one shard.
   if (source.shard == nullptr || source.shard->supported_feature_level < FeatureLevel::kLevel3) return false;
   return std::ssize(state.targets) <= group.get_copy_count() && !has_unique_blocks &&
-         !has_unreadable_blocks(group) && std::ranges::all_of(group.allocations, [](const auto& allocation) {
-           return allocation.drive->is_placeable();
-         });
+         !has_unreadable_blocks(group) && !has_omitted_data(group) &&
+         std::ranges::all_of(group.allocations,
+                             [](const auto& allocation) { return allocation.drive->is_placeable(); });
 }
 
 bool is_moving_locally(const Group& group, const Drive& source) {

@@ -104,7 +104,7 @@ void add_omitted_data(const ClusterState& state, pb::ClusterStatus& status, Prob
   problems.add_problem(
       pb::PROBLEM_CAUSE_REBUILD_WITHOUT_SPACE,
       fmt::format("{} groups lack a copy of some blocks, which did not fit on a full drive", groups.size()),
-      "discard or delete data, or add drives and run `twinblock cluster rebalance`; stop no target until "
+      "discard or delete data, or add a target and run `twinblock cluster rebalance`; stop no target until "
       "then",
       {.key = "blocks", .targets = full_targets, .groups = groups});
 }
