@@ -111,6 +111,9 @@ void GroupReconciler::handle_heartbeat(const Shard& shard, const pb::ShardHeartb
       if (copy.out_of_space_epoch() != 0 || group.is_out_of_space(assignment)) state_.wake_group(group);
       if (copy.unprovable_epoch() != assignment.copy.unprovable_epoch()) state_.wake_group(group);
       assignment.copy = copy;
+      // A report concerns all drives of its shard, but only a member copies.
+      assignment.has_run_out_of_space |=
+          assignment.replica != nullptr && copy.out_of_space_epoch() == group.get_active().epoch();
     });
   }
   for (const pb::CopyComplete& completion : heartbeat.completed_copies()) {

@@ -39,6 +39,53 @@ TEST_F(MirrorFixture, UnreachableReplicaLeavesAfterItsExclusionAlthoughThePoolIs
   EXPECT_THAT(describe_replicas(), testing::Each(testing::Not(testing::AnyOf(first->name, second->name))));
 }
 
+TEST_F(LayoutFixture, OriginalWithoutSpaceGivesTheCopyBackToItsReplacement) {
+  options.groups_per_volume = 1;
+  start_pool(2, 2);
+  create_volume("v");
+  simulation.run_for(1s);
+  set_copies_completing(false);
+  StubTarget& target = get_replica_target(1);
+  const auto get_drive = [&] {
+    return &*std::ranges::find(target.drives, get_group().replicas(1).drive_uuid(), &StubDrive::uuid);
+  };
+  const auto report_no_space = [&] {
+    target.send_heartbeat(parse_message<pb::ShardHeartbeat>(fmt::format(
+        "copies {{ group_id: {} out_of_space_epoch: {} }}", get_group().group_id(), get_group().epoch())));
+    simulation.run_for(10s);
+  };
+  StubDrive* const original = get_drive();
+  original->health = pb::DRIVE_HEALTH_HUNG;
+  simulation.run_for(5s);
+  StubDrive* const replacement = get_drive();
+  ASSERT_NE(replacement, original);
+  original->health = pb::DRIVE_HEALTH_OK;
+  simulation.run_for(20s);
+  ASSERT_EQ(get_drive(), original);
+  report_no_space();
+  ASSERT_EQ(get_drive(), replacement);
+  report_no_space();
+  const uint32_t epoch = get_group().epoch();
+  report_no_space();
+  EXPECT_EQ(get_group().epoch(), epoch) << "the copy alternates between two full drives";
+}
+
+TEST_F(LayoutFixture, ReplicaDoesNotMoveWithinItsTargetWhileAMirrorHasOmittedData) {
+  start_pool(2, 1);
+  create_volumes(4, 512 * kMiB);
+  for (StubTarget& target : targets) {
+    target.drives.push_back({.uuid = target.name + "-drive-2", .capacity_bytes = drive_bytes});
+    target.register_again();
+  }
+  simulation.run_for(5s);
+  ASSERT_GT(expect_admin("plan_rebalance {}").rebalance_plan().moves_size(), 0);
+  StubDrive& full_drive = targets[0].drives[0];
+  for (const auto& [group_id, replica] : full_drive.replicas)
+    full_drive.omitted_data_group_ids.push_back(group_id);
+  simulation.run_for(5s);
+  EXPECT_EQ(expect_admin("plan_rebalance {}").rebalance_plan().moves_size(), 0);
+}
+
 TEST_F(LayoutFixture, ReplicaDoesNotMoveWithinATargetOfAnEarlierRelease) {
   start_processes(0);
   for (int count = 0; count < 2; ++count) {
