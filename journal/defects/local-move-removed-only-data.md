@@ -11,4 +11,6 @@ Reads failed for a moment, and the health stayed `unavailable` with a blocked re
 
 **Cost.** With as many targets as copies, new drives help only if other groups can move to them. Otherwise the operator must free space or add a target.
 
-**Test.** `ReplicaDoesNotMoveWithinItsTargetWhileAMirrorHasOmittedData`.
+**Not fixed.** Such a group stays degraded beside the new drives. A fix needs a copy between two drives of one target, which no serving record can name.
+
+**Test.** `OmittedDataMoveTest`. `KnownIssueOfOmittedData` is expected to fail.

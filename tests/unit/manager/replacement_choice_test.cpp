@@ -1,4 +1,7 @@
 // E3 and R6: which drive supplies the missing copy of a group.
+#include <gtest/gtest-spi.h>
+
+#include "protocol/group_record.h"
 #include "unit/manager/layout_fixture.h"
 
 namespace twinblock::manager {
@@ -70,20 +73,45 @@ TEST_F(LayoutFixture, OriginalWithoutSpaceGivesTheCopyBackToItsReplacement) {
   EXPECT_EQ(get_group().epoch(), epoch) << "the copy alternates between two full drives";
 }
 
-TEST_F(LayoutFixture, ReplicaDoesNotMoveWithinItsTargetWhileAMirrorHasOmittedData) {
-  start_pool(2, 1);
-  create_volumes(4, 512 * kMiB);
-  for (StubTarget& target : targets) {
-    target.drives.push_back({.uuid = target.name + "-drive-2", .capacity_bytes = drive_bytes});
-    target.register_again();
+// Both targets have omitted data of every group, and have gained an empty drive.
+class OmittedDataMoveTest : public LayoutFixture {
+ protected:
+  void SetUp() override {
+    start_pool(2, 1);
+    create_volumes(4, 512 * kMiB);
+    for (StubTarget& target : targets) {
+      target.drives.push_back({.uuid = target.name + "-drive-2", .capacity_bytes = drive_bytes});
+      target.register_again();
+    }
+    simulation.run_for(5s);
+    ASSERT_GT(expect_admin("plan_rebalance {}").rebalance_plan().moves_size(), 0);
+    for (StubTarget& target : targets) {
+      StubDrive& drive = target.drives[0];
+      for (const auto& [group_id, replica] : drive.replicas) drive.omitted_data_group_ids.push_back(group_id);
+    }
+    simulation.run_for(5s);
+    set_copies_completing(false);
+    start_task(call_admin(rebalance_command_));
+    simulation.run_for(30s);
   }
-  simulation.run_for(5s);
-  ASSERT_GT(expect_admin("plan_rebalance {}").rebalance_plan().moves_size(), 0);
-  StubDrive& full_drive = targets[0].drives[0];
-  for (const auto& [group_id, replica] : full_drive.replicas)
-    full_drive.omitted_data_group_ids.push_back(group_id);
-  simulation.run_for(5s);
-  EXPECT_EQ(expect_admin("plan_rebalance {}").rebalance_plan().moves_size(), 0);
+
+ private:
+  const std::string rebalance_command_ = "rebalance {}";
+};
+
+TEST_F(OmittedDataMoveTest, NoReplicaLeavesBeforeItsCopy) {
+  for (const char* name : {"v1", "v2", "v3", "v4"}) {
+    for (const pb::AdminReply reply = show_volume(name); const pb::GroupRecord& group : reply.groups())
+      EXPECT_EQ(std::ranges::count_if(group.replicas(), is_in_sync), 2);
+  }
+}
+
+using KnownIssueOfOmittedData = OmittedDataMoveTest;
+
+TEST_F(KnownIssueOfOmittedData, RebalanceUsesTheNewDrives) {
+  const bool are_new_drives_unused =
+      targets[0].drives[1].replicas.empty() && targets[1].drives[1].replicas.empty();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(are_new_drives_unused), "are_new_drives_unused");
 }
 
 TEST_F(LayoutFixture, ReplicaDoesNotMoveWithinATargetOfAnEarlierRelease) {
