@@ -153,7 +153,8 @@ std::vector<const ReplicaAssignment*> find_automatic_salvage_sources(const Group
   if (!may_salvage(group) || group.stored->is_unproven) return {};
   // An interrupted repair waits for all its sources.
   if (is_map_repair(group.get_active())) return {};
-  if (Sources sources = find_map_repair_sources(group); !sources.empty()) return sources;
+  // R10: the other drives may lack the same page, and only a map repair can end without all blocks.
+  if (find_damaged_last_copy(group) != nullptr) return find_map_repair_sources(group);
   if (!group.get_active().is_automatic_salvage()) return find_handover_sources(group);
   const auto is_complete = std::bind_front(is_complete_former_replica, std::cref(group));
   const auto returned = std::ranges::find_if(group.assignments, [&](const ReplicaAssignment& assignment) {
