@@ -109,18 +109,151 @@ One file for each design decision, with its options, figures and failed attempts
 
 ## Defects
 
-One file for each component, and one section for each defect: symptom, cause, fix and test.
+One file for each defect, or for a component with its earlier defects: symptom, cause, fix and test.
 
+- [An acceptance skipped an acknowledged write that it had](defects/acceptance-skipped-resent-write.md)
+- [An addition that had timed out changed a later write](defects/addition-after-error.md)
+- [An addition took effect after its fence](defects/addition-after-fence.md)
+- [An addition took effect after its node was preempted](defects/addition-after-preemption.md)
+- [An addition that followed a write of its counter was lost](defects/addition-after-reset.md)
+- [Combining additions livelocked on a healthy cluster](defects/addition-livelock.md)
+- [A planned layout change made additions add twice](defects/addition-repeated-by-epoch-change.md)
+- [Steady additions never succeeded again after an outage](defects/additions-after-outage.md)
+- [The upgrade of the targets made the additions of 1.2.0 nodes time out](defects/additions-of-previous-nodes.md)
+- [The API answered 500 during an upgrade](defects/api-answers-500-during-upgrade.md)
+- [`volume apply` ignored labels that differed only at a comma](defects/apply-ignored-a-split-label.md)
+- [`attach --wait` of a large volume stalled the daemon](defects/attach-with-wait-of-a-large-volume-stalled-the-daemon.md)
+- [An attachment accepted a restored cluster after a move of its replicas](defects/attachment-accepted-restore-after-move.md)
+- [An automatic salvage erased the history of the absent mirror](defects/automatic-salvage-erased-mirror-history.md)
+- [The loss of a mirror needed an operator after two evictions](defects/automatic-salvage-ignored-former-successor.md)
+- [The loss of a mirror needed an operator after an evicted replica had rejoined](defects/automatic-salvage-ignored-rejoined-replica.md)
+- [A stuck automatic salvage ignored the returned mirror](defects/automatic-salvage-ignored-returned-mirror.md)
+- [A move off a nearly full drive needed an operator after one fault](defects/automatic-salvage-refused-full-drive.md)
+- [Small block status requests stalled the reads of other groups](defects/block-status-stalled-reads-of-other-groups.md)
+- [A blocked rebuild did not continue on a new drive of the same target](defects/blocked-rebuild-ignored-a-new-drive.md)
+- [A rebuild without a majority was shown as running](defects/blocked-rebuild-shown-as-running.md)
+- [A node that booted during an outage never mounted its volume](defects/boot-during-an-outage-never-mounted-the-volume.md)
+- [Each cycle of create, `--copies 3` and delete added groups permanently](defects/changed-copy-counts-added-groups.md)
+- [The chosen history got the volume record of the other](defects/chosen-history-got-the-record-of-the-other.md)
 - [Defects: the client and the library](defects/client.md)
+- [Two commit options returned old data where the defaults did not](defects/commit-options-returned-old-data.md)
+- [Concurrent requests were granted more third copies than fit](defects/concurrent-third-copies-exceeded-the-pool.md)
+- [Copies of encrypted drives were not detected as clones](defects/copies-of-encrypted-drives-were-not-detected.md)
+- [A crash during a stalled attach blocked the detach](defects/crash-during-a-stalled-attach-blocked-the-detach.md)
+- [A crash in a checkpoint made the store overwrite acknowledged blocks](defects/crash-in-a-checkpoint-overwrote-acknowledged-blocks.md)
+- [Nodes and targets died on a processor without PCLMULQDQ](defects/crc64-without-pclmulqdq.md)
+- [The dashboard's two-minute peak covered only the time since the page opened](defects/dashboard-peak-claims-two-minutes.md)
+- [The page of a dead target listed no volume](defects/dead-target-lists-no-volume.md)
+- [A detach after a rename aborted the daemon](defects/detach-after-a-rename-aborted-the-daemon.md)
+- [A detach deadlocked behind a request of the caller's own queue](defects/detach-behind-queue.md)
+- [A drain was refused in a mostly empty pool with one target in a second rack](defects/drain-refused-beside-a-small-rack.md)
+- [An encrypted drive stayed failed after it had reconnected](defects/encrypted-drive-stayed-failed-after-a-reconnect.md)
+- [An encrypted replacement refused equal paths](defects/encrypted-replacement-refused-equal-paths.md)
+- [An encrypted replacement skipped the new drive](defects/encrypted-replacement-skipped-the-new-drive.md)
+- [An encrypting format found its device busy](defects/encrypting-format-found-its-device-busy.md)
+- [An encrypting format left the old plain text](defects/encrypting-format-left-plain-text.md)
+- [An encrypting format refused ordinary devices](defects/encrypting-format-refused-ordinary-devices.md)
+- [Every program died in its first handshake if the kernel had disabled AVX](defects/encryption-without-avx.md)
+- [An epoch change after a probation ended the automatic salvage](defects/epoch-change-ended-handover.md)
+- [A standby under an exclusive-access reservation refused its intact volume](defects/excluded-standby-refused-intact-volume.md)
+- [Refusals of an expired credential were not audited](defects/expired-credential-not-audited.md)
+- [A failed export reached no problem or alert](defects/failed-export-reached-no-problem-or-alert.md)
+- [A fenced NBD client wrote again after a rename and a planned restart](defects/fenced-client-wrote-after-a-rename-and-a-restart.md)
+- [The test of the shard balance failed in one of 13 runs](defects/flaky-shard-balance-test.md)
+- [A forced format erased a serving encrypted drive](defects/forced-format-erased-a-serving-encrypted-drive.md)
+- [A forced format erased the last copy of an unknown volume](defects/forced-format-erased-an-unknown-volume.md)
+- [A forced metadata recovery failed and hid its reply](defects/forced-recovery-hid-its-reply.md)
 - [Defects: front ends and the node daemon](defects/front-end.md)
+- [Full mirrors waited for each other's settles](defects/full-mirrors-waited-for-each-others-settles.md)
+- [Full mirrors were healthy although blocks had one copy](defects/full-mirrors-were-healthy-with-one-copy.md)
+- [A rejoin on a full file system stayed blocked beside a drive with space](defects/full-rejoin-ignored-former-replacement.md)
+- [A backlog of handshakes fenced running nodes](defects/handshake-backlog-fenced-running-nodes.md)
+- [A hung encrypted drive blocked the start of its target](defects/hung-encrypted-drive-blocked-the-start-of-its-target.md)
+- [An idle queue fenced its attachment despite a raised fence timeout](defects/idle-queue-fence-timeout.md)
+- [An interrupted format left a small drive unusable](defects/interrupted-format-left-a-small-drive-unusable.md)
+- [An interrupted rename did not continue](defects/interrupted-rename-did-not-continue.md)
+- [The key of a serving drive was destroyed](defects/key-of-a-serving-drive-was-destroyed.md)
+- [Large requests waited for the lock of another block](defects/large-io-behind-block-lock.md)
+- [With hundreds of large requests pending, none completed](defects/large-request-backlog.md)
+- [A list of volumes above 64 MiB was resent until the timeout](defects/large-volume-list-was-resent-for-ever.md)
+- [An encrypted drive that appeared late never opened](defects/late-encrypted-drive-never-opened.md)
+- [libcryptsetup broke the JSON output](defects/libcryptsetup-broke-json-output.md)
+- [A libnbd proxy that listened after its connect counted as a direct client](defects/libnbd-proxy-that-listened-late-counted-as-a-client.md)
+- [A move within a target of release 1.1.0 gave up a copy that it could not recover](defects/local-move-on-earlier-release.md)
+- [A move within a target removed the only data of omitted blocks](defects/local-move-removed-only-data.md)
+- [A lower fence timeout fenced a silent node](defects/lower-fence-timeout-fenced-a-silent-node.md)
 - [Defects: placement and failure detection](defects/manager.md)
+- [A cut of most nodes fenced them before contact returned](defects/mass-silence-fenced-before-contact-returned.md)
+- [Mirrors that restarted while their link was down merged for ever](defects/merge-of-disconnected-mirrors-never-ended.md)
 - [Defects: metadata and elections](defects/metadata.md)
+- [A mistyped address discarded the dashboard's token](defects/mistyped-address-discards-token.md)
+- [A move dropped its healthy source after the mirror's eviction](defects/move-dropped-source-beside-evicted-mirror.md)
+- [A move put all three copies of a group in one of two racks](defects/move-put-three-copies-in-one-rack.md)
+- [Replicas that had moved within their targets looked rolled back](defects/moved-replicas-looked-rolled-back.md)
+- [New volumes got both copies in one rack after the other rack's outage](defects/new-volume-in-one-rack.md)
+- [No lock was revoked for 10 s after a pause of the manager](defects/no-lock-revocation-after-a-manager-pause.md)
+- [The fence of a node skipped retained volumes](defects/node-fence-skipped-retained-volumes.md)
+- [Three open losses around a write that reached one replica](defects/open-half-write-recovery.md)
+- [The OpenAPI document referred to a schema that it lacked](defects/openapi-reference-without-schema.md)
 - [Defects: commands, the API and configuration](defects/operations.md)
+- [A restarted target did not rejoin the groups of a thin volume](defects/original-of-thin-volume-did-not-rejoin.md)
+- [The package's removal took the devices from under mounted file systems](defects/package-removal-took-devices-from-mounted-file-systems.md)
+- [A revocation by name missed a credential that was issued after a short write](defects/partial-line-of-issued-credentials.md)
 - [Defects: addresses, resource limits and etcd](defects/platform.md)
+- [A clean poweroff lost the recent files of a mounted volume](defects/poweroff-lost-the-files-of-a-mounted-volume.md)
+- [A probation copied all groups of a target to one of its drives](defects/probation-copied-groups-to-one-drive.md)
+- [An update protected a volume that was then purged](defects/protected-volume-was-purged.md)
+- [A queue's write outlasted the detach during an outage](defects/queue-write-outlasts-detach.md)
+- [A dry run of a rebalance crashed every manager](defects/rebalance-dry-run-crashed-managers.md)
+- [A rebalance spread one affinity over all targets](defects/rebalance-spread-an-affinity.md)
+- [The recorder overwrote the data of an application](defects/recorder-overwrote-application-data.md)
+- [A metadata recovery gave an attached volume's name to a deleted one](defects/recovery-gave-a-name-to-a-deleted-volume.md)
+- [A metadata recovery gave two volumes one name](defects/recovery-gave-two-volumes-one-name.md)
+- [A metadata recovery lost a setting that equalled an earlier value](defects/recovery-lost-a-reverted-setting.md)
+- [A complete metadata recovery undid an undelete](defects/recovery-undid-an-undelete.md)
 - [Defects: rejoin, repair and salvage](defects/recovery.md)
+- [One refused attach of a reader failed its other attaches](defects/refused-attach-fails-other-calls.md)
+- [A refused update kept the space of its resize](defects/refused-update-kept-the-space-of-its-resize.md)
+- [A relayed reader reached another volume after a reboot](defects/relayed-reader-reached-another-volume-after-a-reboot.md)
+- [A relayed resend after a reboot replaced newer data](defects/relayed-resend-after-a-reboot-replaced-newer-data.md)
+- [The removal of a hung encrypted drive blocked](defects/removal-of-a-hung-encrypted-drive-blocked.md)
+- [The repair of lost marks made unwritten blocks unacceptable](defects/repaired-marks-lost-unwritten-blocks.md)
+- [A repeated `volume apply` reported a change that no drive had](defects/repeated-apply-reported-an-unstored-change.md)
+- [A repeated drive removal skipped the reload](defects/repeated-drive-removal-skipped-the-reload.md)
+- [A resend from a deep queue, or beside an open connection, replaced newer data](defects/resend-from-a-deep-queue-replaced-newer-data.md)
+- [A resend behind a half-open relay missed its unparsed original](defects/resend-missed-an-unparsed-original.md)
+- [A restart copied a target's groups to the drive of its first shard](defects/restart-copied-groups-to-another-shard.md)
+- [A restart in a rejoin made unwritten blocks unacceptable](defects/restart-in-rejoin-lost-unwritten-blocks.md)
+- [A restart without the socket file replayed a write from before a fence](defects/restart-without-the-socket-replayed-a-fenced-write.md)
+- [Retained volumes were counted, but not listed](defects/retained-volumes-missing-from-lists.md)
+- [A retention ended while the undelete was refused](defects/retention-ended-while-undelete-was-refused.md)
+- [A retried HTTP deletion destroyed a newer volume](defects/retried-http-deletion-destroyed-a-newer-volume.md)
+- [A target that returned during its rebuild widened a stripe permanently](defects/returning-target-widened-a-stripe.md)
+- [A salvage listed intact blocks as lost](defects/salvage-listed-intact-blocks-as-lost.md)
+- [Sector writes to a shared volume starved the other volumes of a drive](defects/sector-writes-starve-volumes.md)
+- [A server aborted at the thread limit](defects/server-aborted-at-the-thread-limit.md)
+- [A queue's last slow request was omitted, and later had a wrong age](defects/slow-request-of-idle-queue.md)
+- [Slow requests followed a name, not its volume](defects/slow-requests-follow-the-name.md)
+- [Small discards timed out behind the large writes of other groups](defects/small-requests-behind-other-group.md)
+- [Small discards made large requests time out](defects/small-requests-starve-large.md)
+- [A socket-activated proxy counted as a direct client](defects/socket-activated-proxy-counted-as-a-client.md)
+- [The status hid a node's evidence that the copies were outdated](defects/status-hid-later-epoch-of-node.md)
+- [The health was `degraded` while a salvage waited for a majority](defects/status-hid-salvage-without-majority.md)
 - [Defects: the block store](defects/store.md)
+- [A superseded locked write failed after its lock was revoked](defects/superseded-write-of-revoked-lock.md)
 - [Defects: the target and its drives](defects/target.md)
 - [Defects: the test tools](defects/tests.md)
+- [Third copies used up the rebuild reserve](defects/third-copies-used-the-rebuild-reserve.md)
+- [Two exports shared one file of write records](defects/two-exports-shared-one-file-of-write-records.md)
+- [A replica that no node reached stayed in its group](defects/unreachable-replica-stayed-in-overcommitted-pool.md)
+- [A volume with an unreadable block was listed as degraded](defects/unreadable-volume-listed-as-degraded.md)
+- [After a leader change, an unavailable volume used 0 bytes](defects/unreported-volume-listed-as-empty.md)
+- [An unsettled discard made a salvage take 12 s per GiB](defects/unsettled-discard-prolonged-salvage.md)
+- [The upgrade from 1.1.0 took the empty NBD name from a running export](defects/upgrade-took-the-empty-name-from-a-running-export.md)
+- [An upgraded export without a relay lost its name at a power loss](defects/upgraded-export-lost-its-name-at-a-power-loss.md)
+- [A kernel nbd-client counted as nbdkit after the upgrade from 1.1.0](defects/upgraded-nbd-client-counted-as-nbdkit.md)
+- [A volume's page showed another volume after a rename](defects/volume-page-follows-the-name.md)
+- [A write to a volume that had just grown returned OUT_OF_RANGE and took effect in part](defects/write-after-resize.md)
 
 ## Checks
 
@@ -128,6 +261,7 @@ Reviews, simulator searches and measurements, with what they found.
 
 - [Review of the checks that changed for 1.2.0](checks/changed-checks-1.2.0.md)
 - [Review of the checks that changed with the sector log](checks/changed-checks-sector-log.md)
+- [What the fixes after 1.2.0 cost on the IO path](checks/cost-of-the-fixes.md)
 - [Independent check of direct slots, lock revocation and unmerged snapshots](checks/direct-slots-and-snapshots.md)
 - [Eight million writes per second on separate machines](checks/eight-million-writes.md)
 - [Review of the checks' exemptions](checks/exemption-review.md)

@@ -1,9 +1,11 @@
 """Placement on targets with several drives."""
 
 import json
+import statistics
 
 import pytest
 
+from harness.media import erase_cluster
 from metadata_support import wait_for_running_targets
 from recovery_support import MIB, check_volume, fill_volume
 
@@ -14,13 +16,21 @@ def list_provisioned_bytes(cluster):
     return [sum(target_drives[index]["provisioned_bytes"] for target_drives in drives) for index in range(5)]
 
 
-def test_shards_are_balanced_until_the_drives_fill(start_cluster):
-    cluster = start_cluster(targets=2, drives=5, shards=2, drive_size="1G")
+def measure_shard_ratio(cluster):
+    """Returns the ratio of the two shards' provisioned bytes, after the first volumes of a new cluster."""
+    erase_cluster(cluster)
+    cluster.start()
     for index in range(12):
         cluster.create_volume(f"small-{index}", size="32M")
     provisioned_bytes = list_provisioned_bytes(cluster)
     # Drives are assigned to the shards in turn. Equal drives would give a ratio of 1.5.
-    assert sum(provisioned_bytes[0::2]) / sum(provisioned_bytes[1::2]) == pytest.approx(1, abs=0.15)
+    return sum(provisioned_bytes[0::2]) / sum(provisioned_bytes[1::2])
+
+
+def test_shards_are_balanced_until_the_drives_fill(start_cluster):
+    cluster = start_cluster(targets=2, drives=5, shards=2, drive_size="1G")
+    # The random drive UUIDs break ties, so one ratio varies by a few columns of 0.045 each.
+    assert statistics.mean(measure_shard_ratio(cluster) for _ in range(8)) == pytest.approx(1, abs=0.15)
 
     for index in range(15):
         cluster.create_volume(f"large-{index}", size="256M")
