@@ -7,8 +7,8 @@ served.
 
 **Cause.** libcryptsetup reads a header without a timeout.
 
-**Fix.** The command first reads the device through io_uring, and skips it after 5 s. Once the target runs, `twinblock-unlock@start.service` waits for the
-device with `--wait-for-hung-drives`, so the drive opens when it responds. Each drive has its own thread for that.
+**Fix.** The command first reads the device through io_uring, and skips it after 5 s. Once the target runs, `twinblock-unlock.service` waits for the device with
+`--wait`, so the drive opens when it responds. Each drive has its own thread for that.
 
 **Rejected.** Repeating the unit on a timer would leave one more stuck read behind each time. A first version waited for one drive after another, so one that
 stayed hung kept the next locked.

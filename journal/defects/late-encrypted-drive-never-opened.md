@@ -6,9 +6,13 @@
 
 **Cause.** The unit unlocks once, and the target, which cannot read the keys, waits for a mapping that nothing creates.
 
-**Fix.** A udev rule starts `twinblock-unlock@.service` for each LUKS device. It runs `drive unlock` if the target's unit is active. Since that can race with a
-format or another unlock, the creation of a mapping succeeds if the mapping already exists on that device.
+**Fix.** The target's unit starts `twinblock-unlock.service`, whose `drive unlock --wait` polls for each locked drive once a second, as the target does for a
+plain one. `drive unlock` also removes a closed mapping whose device is gone, on which the target would fail the drive instead of waiting.
 
-**Cost.** One more unit and rule. A target under a unit of another name needs its own.
+**Rejected.** The first fix was a udev rule that started one attempt for each LUKS device. Its test failed once on an overloaded machine, without a log, and
+about 60 repetitions passed, so the cause is unknown. Polling depends neither on one event nor on one attempt. The search for that cause found the mapping that
+outlives its device.
+
+**Cost.** One more unit. A target under a unit of another name needs its own.
 
 **Test.** `test_packaged_target_opens_a_drive_that_returns_or_appears_late` in `tests/guest/test_encrypted_drive_faults.py`.

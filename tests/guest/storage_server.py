@@ -43,7 +43,7 @@ mount -o remount,size=600M /run
 """
 RESET_SCRIPT = """
 for name in $(ls /dev/mapper | grep -v control); do dmsetup resume $name || true; done
-systemctl stop twinblock-target 'twinblock-unlock@*'
+systemctl stop twinblock-target twinblock-unlock
 [ ! -e /run/cluster ] || twinblock cluster down /run/cluster
 udevadm settle
 until dmsetup remove_all; [ -z "$(ls /dev/mapper | grep -v control)" ]; do sleep 0.2; done

@@ -4,6 +4,7 @@ import json
 
 import pytest
 
+from harness.machine import wait_until
 from storage_server import get_config_option
 
 pytestmark = pytest.mark.xdist_group("encrypted_drive_faults")
@@ -51,6 +52,14 @@ def configure_packaged_target(server, *device_paths):
     )
 
 
+def wait_for_locked_drive(server, mapped_path):
+    def is_reported():
+        drives = server.list_drives("target-1")
+        return any(f"open {mapped_path}: No such file" in drive["error_message"] for drive in drives)
+
+    wait_until(is_reported, f"the report that {mapped_path} is absent", 120)
+
+
 def test_format_accepts_any_name_and_size(server):
     create_cluster(server)
     long_name = "nvme-" + "0123456789" * 13
@@ -96,15 +105,8 @@ def test_packaged_target_opens_a_drive_that_returns_or_appears_late(server):
     server.check_volume()
     assert server.get_drive_states("target-1")[MAPPING] == "up"
 
-    server.run_script(
-        f"""
-        systemctl stop twinblock-target 'twinblock-unlock@*'
-        dmsetup remove --retry {MAPPING}
-        {UNPLUG_DISK}
-        systemctl start twinblock-target
-        """
-    )
-    server.wait_for_drive_state("target-1", MAPPING, "failed")
+    server.run_script(f"{UNPLUG_DISK}systemctl restart twinblock-target")
+    wait_for_locked_drive(server, MAPPING)
     server.run_script(PLUG_DISK)
     server.wait_for_drive_state("target-1", MAPPING, "up")
     server.check_volume()
@@ -191,15 +193,6 @@ def test_packaged_target_starts_without_a_hung_drive_and_opens_it_later(server):
         """
     )
     server.wait_for_drive_state("target-1", "/dev/mapper/twinblock-loop1", "up")
-    assert server.get_drive_states("target-1")["/dev/mapper/twinblock-lower"] == "failed"
-    # Without the udev event of a resume, as for a device that responds again.
-    server.run_script(
-        """
-        until grep -qs -e '--wait-for-hung-drive[s]' /proc/[0-9]*/cmdline; do sleep 0.5; done
-        rm /lib/udev/rules.d/90-twinblock-unlock.rules; udevadm control --reload
-        dmsetup resume lower
-        udevadm settle
-        cp /mnt/packaging/udev/* /lib/udev/rules.d/; udevadm control --reload
-        """
-    )
+    wait_for_locked_drive(server, "/dev/mapper/twinblock-lower")
+    server.run_script("dmsetup resume lower")
     server.wait_for_drive_state("target-1", "/dev/mapper/twinblock-lower", "up")

@@ -14,6 +14,7 @@
 #include <fstream>
 #include <memory>
 #include <nlohmann/json.hpp>
+#include <thread>
 
 #include "base/file_descriptor.h"
 #include "base/files.h"
@@ -26,6 +27,7 @@
 namespace twinblock {
 namespace {
 
+constexpr Duration kDevicePollInterval = 1s;
 constexpr uint64_t kZeroingStepBytes = 1 << 30;  // A signal interrupts no single request.
 constexpr size_t kKeyBytes = 64;                 // AES-256-XTS.
 // The work queues of dm-crypt would add a thread switch to each request.
@@ -77,7 +79,7 @@ Result<CryptDevice> load_header(const std::string& path) {
   return device;
 }
 
-// The udev event of the device can start a concurrent `drive unlock`.
+// A concurrent `drive unlock` can create it first.
 Status create_mapping(crypt_device& device, const std::string& mapped_path, const std::string& key) {
   return retry_while_busy([&] {
     const int result = crypt_activate_by_volume_key(&device, get_mapping_name(mapped_path).c_str(),
@@ -99,12 +101,13 @@ Result<uint32_t> select_sector_bytes(const std::string& device_path, uint32_t ph
 
 // A closed mapping that still works is kept, because the link of its UUID can also lead to a copy.
 Result<bool> remove_stale_mapping(const std::string& mapped_path, const std::string& device_path) {
-  if (!is_existing_path(device_path) || is_mapping_of(mapped_path, device_path) ||
-      probe_drive_identity(mapped_path).is_ok())
-    return false;
+  // Without its device, the target would fail the drive instead of waiting for a new mapping.
+  const bool may_be_stale = is_existing_path(device_path) ? !is_mapping_of(mapped_path, device_path)
+                                                          : !has_backing_device(mapped_path);
+  if (!may_be_stale || probe_drive_identity(mapped_path).is_ok()) return false;
   const Status status = remove_mapping(mapped_path, MappingRemoval::kImmediate);
   if (status.is_ok()) return true;
-  return make_error(status.get_code(), "its device has failed and returned; restart the target: {}", status);
+  return make_error(status.get_code(), "its device has failed; restart the target: {}", status);
 }
 
 // In place, because a rename or an unlink would leave the old block intact.
@@ -259,11 +262,14 @@ Status DriveKeys::unlock_drive(const std::string& mapped_path) const {
 }
 
 void DriveKeys::wait_for_device(const std::string& mapped_path) const {
-  const Result<std::string> uuid = read_luks_uuid(mapped_path);
-  if (!uuid.is_ok()) return;
-  const FileDescriptor device(open(get_device_link(*uuid).c_str(), O_RDONLY | O_DIRECT | O_CLOEXEC));
-  Buffer block(kBlockSize);
-  if (device.is_valid()) std::ignore = read(device.get(), block.data(), block.size());
+  for (;;) {
+    std::this_thread::sleep_for(kDevicePollInterval);
+    const Result<std::string> uuid = read_luks_uuid(mapped_path);
+    if (!uuid.is_ok()) return;
+    const FileDescriptor device(open(get_device_link(*uuid).c_str(), O_RDONLY | O_DIRECT | O_CLOEXEC));
+    Buffer block(kBlockSize);
+    if (device.is_valid() && read(device.get(), block.data(), block.size()) > 0) return;
+  }
 }
 
 Status DriveKeys::destroy_key(const std::string& mapped_path, const std::string& reason) const {

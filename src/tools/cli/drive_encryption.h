@@ -42,7 +42,7 @@ class DriveKeys {
   // Creates the mapping, or replaces one whose device has returned under another device number. Fails with
   // kTimeout if the device is hung. Not thread-safe, as libcryptsetup is not.
   Status unlock_drive(const std::string& mapped_path) const;
-  // Blocks until a read of the device has ended in any way.
+  // Blocks until the device is readable, or its key is destroyed.
   void wait_for_device(const std::string& mapped_path) const;
   // Destroys the key, records that with `reason` in keys/audit.log, and removes the mapping.
   Status destroy_key(const std::string& mapped_path, const std::string& reason) const;

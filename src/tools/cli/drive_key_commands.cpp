@@ -6,6 +6,7 @@
 #include <future>
 #include <mutex>
 
+#include "base/files.h"
 #include "base/quoted_text.h"
 #include "protocol/status_outage.h"
 #include "tools/cli/drive_aliases.h"
@@ -22,7 +23,7 @@ struct KeyOptions {
   std::string mapped_path;
   bool skips_last_copy_check = false;
   bool is_confirmed = false;
-  bool waits_for_hung_drives = false;
+  bool waits_for_devices = false;
 };
 
 Status check_key_is_unlisted(const TargetConfig& config, const std::string& mapped_path) {
@@ -117,14 +118,17 @@ Status unlock_drives(const KeyOptions& options, const GlobalOptions& global) {
   const DriveKeys keys(*config);
   std::mutex mutex;
   const auto unlock_drive = [&](const std::string& mapped_path) {
-    for (;; keys.wait_for_device(mapped_path)) {
+    for (std::string last_error;; keys.wait_for_device(mapped_path)) {
       const std::scoped_lock lock(mutex);
       const Status status = keys.unlock_drive(mapped_path);
-      if (!status.is_ok()) fmt::print(stderr, "cannot unlock {}: {}\n", mapped_path, status);
-      if (status.get_code() != ErrorCode::kTimeout || !options.waits_for_hung_drives) return status.is_ok();
+      if (status.is_ok()) return true;
+      if (std::exchange(last_error, status.get_message()) != status.get_message())
+        fmt::print(stderr, "cannot unlock {}: {}\n", mapped_path, status);
+      if (!options.waits_for_devices || !keys.has_key(mapped_path) || is_existing_path(mapped_path))
+        return false;
     }
   };
-  const auto policy = options.waits_for_hung_drives ? std::launch::async : std::launch::deferred;
+  const auto policy = options.waits_for_devices ? std::launch::async : std::launch::deferred;
   std::vector<std::future<bool>> results;
   for (const std::string& path : config->drive_paths) {
     if (const std::optional<std::string> mapped_path = resolve_mapped_path(path))
@@ -149,8 +153,8 @@ const CommandRegistration kRegistration([](CommandLine& command_line) {
         ->type_name("FILE")
         ->capture_default_str();
   }
-  unlock.add_flag("--wait-for-hung-drives", options->waits_for_hung_drives,
-                  "Wait without a timeout for a device that completes no IO");
+  unlock.add_flag("--wait", options->waits_for_devices,
+                  "Wait without a timeout for each device that is absent or hung");
   destruction.add_option("PATH", options->mapped_path, "/dev/mapper/twinblock-NAME")
       ->required()
       ->check(make_nonempty_validator());

@@ -113,6 +113,12 @@ bool is_mapping_of(const std::string& mapped_path, const std::string& device_pat
          is_existing_path(device_directory / "holders" / mapping_directory.filename());
 }
 
+bool has_backing_device(const std::string& mapped_path) {
+  std::error_code error;
+  const std::filesystem::directory_iterator link(find_sysfs_directory(mapped_path) / "slaves", error);
+  return error || (link != std::filesystem::directory_iterator() && is_existing_path(link->path()));
+}
+
 Result<FileDescriptor> claim_device(const std::string& path, int access_mode) {
   return retry_until_closed([&]() -> Result<FileDescriptor> {
     FileDescriptor file(open(path.c_str(), access_mode | O_EXCL | O_CLOEXEC));

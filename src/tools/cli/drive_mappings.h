@@ -20,6 +20,8 @@ std::optional<std::string> resolve_mapped_path(const std::string& path);
 
 // Whether the mapping exists and its backing device is `device_path`.
 bool is_mapping_of(const std::string& mapped_path, const std::string& device_path);
+// Precondition: the mapping exists.
+bool has_backing_device(const std::string& mapped_path);
 // Opens the block device exclusively, as a target does. Waits briefly for a holder that is closing it.
 Result<FileDescriptor> claim_device(const std::string& path, int access_mode);
 
