@@ -1,4 +1,4 @@
-"""Processes of earlier releases: 1.1.0 and 1.2.0 work until the feature level rises, and the others are refused."""
+"""Processes of earlier releases: 1.1.0 and 1.2.0 work until the feature level rises; others are refused."""
 
 import pytest
 

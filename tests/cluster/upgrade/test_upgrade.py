@@ -1,4 +1,4 @@
-"""The rolling upgrade of docs/operations/operations.md, from each supported release and under verified load."""
+"""The rolling upgrade of docs/operations/operations.md, from each supported release, under verified load."""
 
 import pytest
 
