@@ -11,8 +11,9 @@ current code gave 7, 21, 9 and 3, so the first guess, a regression from the plac
 
 ## Fix
 
-The test applies the same limit to the mean of eight new clusters. Without the weighting by shard, each ratio is 1.5.
+The test applies the same limit to the mean of eight new clusters. Without the weighting by shard, each ratio is 1.5. A reviewer, which is a model,
+found that as strict for a shift of the mean, and asked for the limit of 1.3 on each ratio.
 
 ## Cost
 
-About 10 s of test time. A single ratio above 1.15 no longer fails the test.
+About 10 s of test time. A single ratio between 1.15 and 1.3 no longer fails the test.

@@ -30,7 +30,9 @@ def measure_shard_ratio(cluster):
 def test_shards_are_balanced_until_the_drives_fill(start_cluster):
     cluster = start_cluster(targets=2, drives=5, shards=2, drive_size="1G")
     # The random drive UUIDs break ties, so one ratio varies by a few columns of 0.045 each.
-    assert statistics.mean(measure_shard_ratio(cluster) for _ in range(8)) == pytest.approx(1, abs=0.15)
+    ratios = [measure_shard_ratio(cluster) for _ in range(8)]
+    assert statistics.mean(ratios) == pytest.approx(1, abs=0.15)
+    assert ratios == pytest.approx([1] * len(ratios), abs=0.3)
 
     for index in range(15):
         cluster.create_volume(f"large-{index}", size="256M")
