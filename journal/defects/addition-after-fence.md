@@ -32,4 +32,6 @@ lock request and still wait. A write therefore carries the effects of one attach
 ## Cost
 
 Different nodes, and different queues of one node, no longer share a write. With one request each they are as fast as exact additions.
-Targets of 1.2.0 keep the defect for nodes of 1.2.0 until they are upgraded.
+With
+64 such nodes, `append_benchmark` gave 1,158 to 1,663 appends per second on a busy machine, and 1,224 to 1,439 with exact additions; release 1.2.0 had six
+times the exact rate. Targets of 1.2.0 keep the defect for nodes of 1.2.0 until they are upgraded.
