@@ -288,3 +288,12 @@ One of 300,000 new seeds failed. 100,000 of them ran with `--destroy-data`.
 
 A tester who wrote neither change reviewed both. The first draft of the second added a target for any incomplete salvage on small drives, which
 could have ended a wait with another cause. The review added the condition on the status.
+
+## Batch at 1102b08e
+
+Two of 200,065 new seeds failed, both among the 67,065 with `--destroy-data`. Neither is fully traced, fixed or compared with release 1.2.0.
+
+- **8200052016** (continuity): a host loses its NBD connection with two writes of one block pending. The first resend succeeds, and the second is refused as a resend
+  whose range has changed.
+- **8200052474** (continuity): a large NBD write arrives just after a planned restart of the daemon, while a target is cut from all nodes. It fails after 8.7 s,
+  which the check does not count as a timeout.
