@@ -355,6 +355,11 @@ void Node::run_tick() {
   connections_.run_tick();
   for (const pb::ControlMessage& message : target_reporter_.run_tick(environment_.get_time()))
     send_to_manager(message);
+  if (target_reporter_.check_own_network(environment_.get_time(), manager_.get_last_contact_time())) {
+    pb::ControlMessage ping;
+    ping.mutable_ping();
+    manager_.send(ping);
+  }
   report_activity();
   ++tick_count_;
   if (environment_.get_time() - manager_.get_last_contact_time() < kManagerSilenceLimit) return;

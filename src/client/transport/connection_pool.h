@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <map>
 #include <set>
@@ -36,6 +37,9 @@ class ConnectionPool {
   // Closes and refuses the connections to targets with these certificates.
   void update_revoked_serials(const pb::CredentialRevocations& revocations);
 
+  bool has_newly_silent_connection() const {
+    return std::ranges::any_of(busy_connections_, &TargetConnection::is_newly_silent);
+  }
   // Targets that have left requests unanswered for over a second. Sorted and distinct.
   std::vector<std::string> list_unreachable_targets() const;
   // Adds the error of each connection to those targets.

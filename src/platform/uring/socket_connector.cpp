@@ -9,6 +9,9 @@ namespace twinblock {
 namespace {
 
 constexpr Duration kAttemptDelay = 250ms;
+// TCP doubles the interval between the SYNs of one socket, which delays the reconnect after a cut.
+constexpr Duration kSynInterval = 1s;
+constexpr Duration kFirstSynBackoffTime = 2s;
 
 Task<Result<FileDescriptor>> connect_to_address(LoopContext& context, const SocketAddress& address,
                                                 const SocketFactory& create_socket, TimePoint deadline) {
@@ -50,7 +53,16 @@ Task<Result<FileDescriptor>> connect_to_any_address(LoopContext& context,
       co_await completions.wait(context.environment.get_time() + kAttemptDelay);
     if (result.is_ok()) break;
   }
-  while (!result.is_ok() && !attempts.is_empty()) co_await completions.wait();
+  TimePoint retry_time = context.environment.get_time() + kFirstSynBackoffTime;
+  for (size_t retry_count = 0; !result.is_ok() && !attempts.is_empty();) {
+    if (co_await completions.wait(retry_time < deadline ? retry_time : kNoDeadline) || result.is_ok())
+      continue;
+    retry_time = context.environment.get_time() + kSynInterval;
+    const SocketAddress& address = addresses[retry_count++ % addresses.size()];
+    attempts.spawn(
+        run_attempt(connect_to_address(context, address, create_socket, std::min(retry_time, deadline)),
+                    result, completions));
+  }
   co_return result;
 }
 

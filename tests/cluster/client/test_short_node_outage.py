@@ -4,14 +4,11 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from harness.known_issue import expect_defect, known_issue
-
 NODE_HOSTS = [f"127.5.0.{number}" for number in range(1, 7)]
 CUT_SECONDS, CUT_COUNT = 1.2, 4
 EXCLUSION_MESSAGE = "cannot reach it"
 
 
-@known_issue("a node reports a silent target sooner than the manager notices the node's own silence")
 def test_short_cut_of_all_nodes_excludes_no_target(start_cluster, open_node):
     cluster = start_cluster(targets=4)
     cluster.create_volume("data", "16M")
@@ -41,5 +38,4 @@ def test_short_cut_of_all_nodes_excludes_no_target(start_cluster, open_node):
             stop_event.set()
     for addition in additions:
         addition.result()
-    with expect_defect():
-        assert EXCLUSION_MESSAGE not in cluster.read_log("manager-1")
+    assert EXCLUSION_MESSAGE not in cluster.read_log("manager-1")

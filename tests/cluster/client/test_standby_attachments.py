@@ -3,9 +3,6 @@
 import struct
 import time
 
-import pytest
-
-from harness.known_issue import expect_defect, known_issue
 from library_support import ACQUIRE, PREEMPT, REGISTER
 from maintenance_support import start_with_one_group
 from metadata_support import kill_simultaneously
@@ -39,8 +36,6 @@ def test_excluded_standby_reads_after_many_restarts_of_both_mirrors(start_cluste
     assert standby.read_block() == BLOCK
 
 
-# It depends on the phases of the pings and of the SYN retransmissions.
-@known_issue("an idle node reconnects up to 4 s after a cut, because its connect attempt backs off", False)
 def test_idle_attachment_outlasts_a_cut_below_its_fence_timeout(start_cluster, open_node):
     cluster, _ = start_with_one_group(start_cluster, targets=2)
     cluster.run("volume", "update", "data", fence_timeout=f"{FENCE_TIMEOUT_SECONDS}s")
@@ -53,9 +48,5 @@ def test_idle_attachment_outlasts_a_cut_below_its_fence_timeout(start_cluster, o
     cluster.network.cut(NODE_HOSTS)
     time.sleep(start_time + CUT_SECONDS - time.monotonic())
     cluster.network.heal()
-    # The last ping precedes the cut by up to 1 s.
-    if time.monotonic() - start_time >= FENCE_TIMEOUT_SECONDS - 1:
-        pytest.skip("the machine has prolonged the cut to the fence timeout")
     time.sleep(5)
-    with expect_defect():
-        assert {volume.write_data(BLOCK) for volume in volumes} == {"OK"}
+    assert {volume.write_data(BLOCK) for volume in volumes} == {"OK"}

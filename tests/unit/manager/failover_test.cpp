@@ -307,6 +307,21 @@ TEST_F(FailoverTest, OneNodeEvictsNoTargetButTwoDo) {
   EXPECT_THAT(describe_replicas(), ElementsAre(second->name, EndsWith("syncing")));
 }
 
+TEST_F(FailoverTest, ReportsOfLateNodesCountOnlyAfterTheirConnectionsHaveRecovered) {
+  start();
+  add_node("node-1");
+  add_node("node-2");
+  simulation.run_for(5s);
+  send_reports({}, 1);
+  for (StubNode& node : nodes) get_process(node).pause();
+  simulation.run_for(1400ms);
+  for (StubNode& node : nodes) get_process(node).resume();
+  send_reports({first->name}, 4);
+  EXPECT_EQ(get_group().epoch(), 1);
+  send_reports({first->name}, 3);
+  EXPECT_THAT(describe_replicas(), ElementsAre(second->name, EndsWith("syncing")));
+}
+
 TEST_F(FailoverTest, RestartedTargetIsNotEvictedBeforeTheNodesHaveDialedIt) {
   start();
   add_node("node-1");

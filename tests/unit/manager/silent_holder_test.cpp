@@ -22,6 +22,18 @@ TEST_F(SilentHolderTest, LowerFenceTimeoutIsRefusedWhileAWriterIsSilent) {
   EXPECT_EQ(get_status().attachment_count(), 1);
 }
 
+TEST_F(SilentHolderTest, ExtendedFenceTimeoutAllowsForAPingIntervalAndAReconnect) {
+  start();
+  expect_admin("update_volume { name: 'v' fence_timeout_seconds: 20 }");
+  StubNode& node = add_node("node-1");
+  ASSERT_TRUE(attach(node, "SHARED").is_ok());
+  get_process(node).pause();
+  simulation.run_for(21900ms);
+  EXPECT_EQ(get_status().attachment_count(), 1);
+  simulation.run_for(3s);
+  EXPECT_EQ(get_status().attachment_count(), 0);
+}
+
 TEST_F(SilentHolderTest, LockIsRevokedSoonAfterAPauseOfTheManager) {
   start();
   StubNode& node = add_node("node-1");
