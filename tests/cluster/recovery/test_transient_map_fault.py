@@ -79,7 +79,7 @@ def test_page_restores_its_blocks_beside_an_attached_writer(start_cluster):
         handle.pwrite(make_block("data", LAST_BLOCK), LAST_BLOCK * BLOCK_SIZE)
         for path, offset_bytes in lose_first_page(cluster, target_ids).items():
             flip_bit(path, offset_bytes)
-        wait_until(lambda: read_block(handle, 0) is not None, "the restored block")
+        assert wait_until(lambda: read_block(handle, 0), "the restored block", 3) == make_block("data", 0)
 
 
 def list_page_offsets(cluster, target_ids, page_count):

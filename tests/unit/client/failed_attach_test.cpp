@@ -165,6 +165,7 @@ using KnownIssueOfStalledStore = StalledStoreTest;
 
 TEST_F(KnownIssueOfStalledStore, PreemptionWhoseOwnCommitStallsHasNoLaterEffect) {
   const ErrorCode holder_code = preempt_during_stall(true);
+  ASSERT_TRUE(holder_code == ErrorCode::kOk || holder_code == ErrorCode::kFenced);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(holder_code, ErrorCode::kOk), "holder_code");
 }
 

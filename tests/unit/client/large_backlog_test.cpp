@@ -1,6 +1,4 @@
 // Large requests of one attachment that together need more than their timeout.
-#include <gtest/gtest-spi.h>
-
 #include "unit/client/client_fixture.h"
 
 namespace twinblock {
@@ -36,17 +34,30 @@ TEST_F(LargeBacklogTest, RequestsThatFitIntoTheTimeoutSucceed) {
   EXPECT_EQ(wait_for(statuses_.front()), ErrorCode::kOk);
 }
 
-using KnownIssueOfLargeDiscards = ClientTest;
+using LargeDiscardTest = ClientTest;
 
-// All chunks of 2 GiB share one timeout, and 16 are in flight. A slow network stands for a larger volume.
-TEST_F(KnownIssueOfLargeDiscards, DiscardOfAWholeSharedVolumeSucceeds) {
+// 16 chunks of 2 GiB are in flight. A slow network stands for a larger volume.
+TEST_F(LargeDiscardTest, DiscardOfAWholeSharedVolumeSucceeds) {
   constexpr uint64_t kSizeBytes = uint64_t{16} << 40;
   create_volume("large", kSizeBytes);
   Client& client = attach(pb::ATTACHMENT_MODE_SHARED, 10s, "large");
   fabric_.options.delay = 20ms;
   ASSERT_EQ(wait_for(start_io(client.volume->write_zeroes(0, kSizeBytes / 16))), ErrorCode::kOk);
-  const ErrorCode result = wait_for(start_io(client.volume->write_zeroes(0, kSizeBytes)));
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(result, ErrorCode::kTimeout), "result");
+  EXPECT_EQ(wait_for(start_io(client.volume->write_zeroes(0, kSizeBytes))), ErrorCode::kOk);
+}
+
+TEST_F(LargeDiscardTest, FailsWithinItsTimeoutAfterTheStartOfAnOutage) {
+  constexpr uint64_t kSizeBytes = uint64_t{16} << 40;
+  create_volume("large", kSizeBytes);
+  Client& client = attach(pb::ATTACHMENT_MODE_SHARED, 10s, "large");
+  fabric_.options.delay = 20ms;
+  const PendingStatus& status = start_io(client.volume->write_zeroes(0, kSizeBytes));
+  simulation_.run_for(15s);
+  ASSERT_FALSE(status.has_value());
+  for (Target& target : targets_) target.process.pause();
+  simulation_.run_for(10s);
+  ASSERT_TRUE(status.has_value());
+  EXPECT_EQ(wait_for(status), ErrorCode::kTimeout);
 }
 
 }  // namespace

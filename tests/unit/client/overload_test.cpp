@@ -152,13 +152,11 @@ TEST_P(OverloadTest, DeliversThePeakFairlyWithoutFenceOrFailover) {
   expect_light_latency_below(5s);
   EXPECT_EQ(show_volume().groups(0).epoch(), 1);
 
-  // The bound is the share of the store's own throughput that 90% of the drives' bandwidth is in format 1.
   tasks_.cancel_all();
   const double delivered_share = static_cast<double>(bytes_per_second) / get_peak_bytes_per_second();
-  constexpr double kFormat1Share = 0.9655;  // Measured while that format had a writer.
   const double store_share = measure_store_share();
-  EXPECT_GE(delivered_share / store_share, 0.9 / kFormat1Share);
-  EXPECT_GE(delivered_share, 0.8871);
+  EXPECT_GE(delivered_share / store_share, 0.9322);
+  EXPECT_GE(delivered_share, 0.9);
   EXPECT_GE(store_share, 0.93);
   fmt::print(
       "{:.3f} of the peak (store alone: {:.3f}), {} to {} KiB per volume, light writes within {} "

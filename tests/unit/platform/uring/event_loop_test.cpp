@@ -109,14 +109,19 @@ TEST(PollingPolicyTest, BacksOffOnlyFromACompetitorThatStays) {
   policy.record_preemption(now, 26ms);
   EXPECT_EQ(policy.get_spin_time(now + 10ms, true), 0ns);
   EXPECT_GT(policy.get_spin_time(now + 20ms, true), 0ns);
-  int spinning_count = 0;
-  for (; now < TimePoint(1h + 11s); now += 4ms) {
-    if (policy.get_spin_time(now, true) == 0ns) continue;
-    ++spinning_count;
+  // A period of spinning ends at its first preemption, unless it is a migration attempt.
+  std::vector<int> preemption_counts;
+  for (bool was_spinning = false; now < TimePoint(1h + 11s); now += 4ms) {
+    const bool is_spinning = policy.get_spin_time(now, true) > 0ns;
+    if (is_spinning && !was_spinning) preemption_counts.push_back(0);
+    was_spinning = is_spinning;
+    if (!is_spinning) continue;
+    ++preemption_counts.back();
     policy.record_preemption(now, 4ms);
   }
-  constexpr int kMigrationAttemptCount = 2;  // Each tolerates six further preemptions.
-  EXPECT_LT(spinning_count, 15 + 6 * kMigrationAttemptCount);
+  EXPECT_LT(preemption_counts.size(), 15);
+  EXPECT_LE(std::ranges::count_if(preemption_counts, [](int count) { return count > 1; }), 2);
+  EXPECT_LE(std::ranges::max(preemption_counts), 7);
   EXPECT_GT(policy.get_spin_time(now + 2s, true), 0ns);
 }
 
