@@ -173,12 +173,20 @@ Result<std::string> DriveKeys::read_luks_uuid(const std::string& mapped_path) co
   return read_small_file(get_key_directory(mapped_path) / "uuid");
 }
 
-std::optional<std::string> DriveKeys::find_mapped_path(const std::string& luks_uuid) const {
+std::map<std::string, std::string> DriveKeys::list_luks_uuids() const {
+  std::map<std::string, std::string> uuids;
   std::error_code error;
   for (const auto& entry : std::filesystem::directory_iterator(directory_, error)) {
-    std::string mapped_path = std::string(kMappingDirectory) + entry.path().filename().string();
+    const std::string mapped_path = std::string(kMappingDirectory) + entry.path().filename().string();
     const Result<std::string> uuid = read_luks_uuid(mapped_path);
-    if (uuid.is_ok() && *uuid == luks_uuid && has_key(mapped_path)) return mapped_path;
+    if (uuid.is_ok() && has_key(mapped_path)) uuids[mapped_path] = *uuid;
+  }
+  return uuids;
+}
+
+std::optional<std::string> DriveKeys::find_mapped_path(const std::string& luks_uuid) const {
+  for (const auto& [mapped_path, uuid] : list_luks_uuids()) {
+    if (uuid == luks_uuid) return mapped_path;
   }
   return std::nullopt;
 }

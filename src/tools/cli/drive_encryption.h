@@ -5,6 +5,7 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <optional>
 
 #include "config/process_config.h"
@@ -28,6 +29,8 @@ class DriveKeys {
   bool has_key(const std::string& mapped_path) const;
   Result<std::string> read_key(const std::string& mapped_path) const;
   Result<std::string> read_luks_uuid(const std::string& mapped_path) const;
+  // The UUID of each key that is here, by its mapping.
+  std::map<std::string, std::string> list_luks_uuids() const;
   // The mapping whose key has this UUID, if that key is here.
   std::optional<std::string> find_mapped_path(const std::string& luks_uuid) const;
   bool has_destroyed_key(const std::string& luks_uuid) const;

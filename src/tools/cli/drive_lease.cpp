@@ -14,6 +14,9 @@
 namespace twinblock {
 namespace {
 
+// The default of libcryptsetup, which `--encrypt` uses.
+constexpr uint64_t kDefaultPayloadOffsetBytes = 16 << 20;
+
 // Null unless this server has a key with which the superblock is readable.
 std::unique_ptr<Drive> decrypt_payload(UringEnvironment& environment, Drive& device, const LuksHeader& header,
                                        const DriveKeys& keys) {
@@ -47,6 +50,33 @@ Status release_readable_lease(UringEnvironment& environment, Drive& drive) {
 }
 
 }  // namespace
+
+std::optional<LuksHeader> identify_encrypted_drive(UringEnvironment& environment, Drive& device,
+                                                   const TargetConfig& config) {
+  if (std::optional<LuksHeader> header = read_luks_header(device.get_path())) return header;
+  const DriveKeys keys(config);
+  for (const auto& [mapped_path, uuid] : keys.list_luks_uuids()) {
+    for (const uint32_t sector_bytes : {uint32_t{kBlockSize}, uint32_t{kSectorSize}}) {
+      LuksHeader header{
+          .uuid = uuid, .payload_offset_bytes = kDefaultPayloadOffsetBytes, .sector_bytes = sector_bytes};
+      if (decrypt_payload(environment, device, header, keys)) return header;
+    }
+  }
+  return std::nullopt;
+}
+
+Status check_no_encrypted_owner(UringEnvironment& environment, Drive& device) {
+  const std::unique_ptr<Drive> ciphertext =
+      create_payload_view(device, {.uuid = {}, .payload_offset_bytes = kDefaultPayloadOffsetBytes}, {});
+  Buffer slot(kBlockSize);
+  const uint64_t offset_bytes = uint64_t{to_integer(NonceSlot::kTakeoverRequest)} * kBlockSize;
+  if (ciphertext->get_size_bytes() < offset_bytes + slot.size()) return {};
+  // Zeros are no ciphertext.
+  if (run_task(environment, ciphertext->read(offset_bytes, slot)).is_ok() &&
+      std::ranges::all_of(slot, [](std::byte byte) { return byte == std::byte{}; }))
+    return {};
+  return check_no_running_owner(environment, *ciphertext);
+}
 
 Status check_lease_ended(UringEnvironment& environment, Drive& drive, const TargetConfig& config) {
   DirectoryLocks host_locks;
@@ -91,8 +121,9 @@ Status release_drive_lease(const TargetConfig& config, const std::string& path) 
   if (!environment.is_ok()) return environment.get_status();
   const auto drive = (*environment)->open_drive(path, {.is_buffered = config.is_buffered});
   if (!drive.is_ok()) return drive.get_status();
-  const std::optional<LuksHeader> header =
-      run_task(**environment, read_drive_identity(**drive)).is_ok() ? std::nullopt : read_luks_header(path);
+  const std::optional<LuksHeader> header = run_task(**environment, read_drive_identity(**drive)).is_ok()
+                                               ? std::nullopt
+                                               : identify_encrypted_drive(**environment, **drive, config);
   if (!header) return release_readable_lease(**environment, **drive);
   if (const std::unique_ptr<Drive> payload =
           decrypt_payload(**environment, **drive, *header, DriveKeys(config)))

@@ -7,6 +7,15 @@
 
 namespace twinblock {
 
+// Reads the LUKS2 header. A transient fault can hide it, so this also tries the keys of this server on the
+// payload.
+std::optional<LuksHeader> identify_encrypted_drive(UringEnvironment& environment, Drive& device,
+                                                   const TargetConfig& config);
+// For a device without a readable superblock or header, which may be an encrypted drive of another server.
+// Fails if a running target has its lease. It can overwrite one block, so it must be the last check before a
+// format.
+Status check_no_encrypted_owner(UringEnvironment& environment, Drive& device);
+
 // Fails unless the lease is released, or its holder is known to have exited.
 Status check_lease_ended(UringEnvironment& environment, Drive& drive, const TargetConfig& config);
 // The same for the drive inside an encrypted `device`, which must not be a second path to a listed drive
