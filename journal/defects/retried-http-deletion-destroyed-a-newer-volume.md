@@ -19,4 +19,4 @@ its tests and fail in production.
 still act again if it is older than the log and than 16 name changes of its volume.
 
 **Test.** `test_http_deletion_with_a_key_requires_a_volume_id` and `LateRetryTest.DeletionUndoesNoUndelete`.
-The remaining case is the expected failure `KnownIssueOfLateRetries`.
+The remaining case has [its own entry](late-http-retry-reverted-a-later-change.md).

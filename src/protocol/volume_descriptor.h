@@ -13,13 +13,25 @@ inline uint32_t compute_descriptor_checksum(const pb::VolumeState& state) {
                         compute_crc32c(to_bytes(state.volume().SerializeAsString())));
 }
 
+// See VolumeRecord.content_checksum.
+inline uint32_t compute_content_checksum(const pb::VolumeState& state) {
+  pb::VolumeState content;
+  *content.mutable_reservation() = state.reservation();
+  *content.mutable_volume() = state.volume();
+  content.mutable_volume()->clear_content_checksum();
+  return compute_descriptor_checksum(content);
+}
+
 // M5. Orders the descriptors of a volume. Any state version at which the content was current can stand for
 // that of its last change, but a metadata recovery raises the state version of outdated content too.
 inline uint64_t get_content_version(const pb::VolumeState& state) {
-  return state.volume().content_version() != 0 ? state.volume().content_version() : state.state_version();
+  const pb::VolumeRecord& record = state.volume();
+  const bool has_unversioned_change =
+      record.has_content_checksum() && record.content_checksum() != compute_content_checksum(state);
+  return record.content_version() == 0 || has_unversioned_change ? state.state_version()
+                                                                 : record.content_version();
 }
 
-// A manager of an earlier release changes the content without raising content_version.
 inline bool has_newer_content(const pb::VolumeState& state, const pb::VolumeState& other) {
   return std::pair(get_content_version(state), state.state_version()) >
          std::pair(get_content_version(other), other.state_version());

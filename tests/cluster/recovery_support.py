@@ -126,3 +126,11 @@ def get_error_number(send_requests):
     except nbd.Error as error:
         return error.errnum
     return 0
+
+
+def lose_and_recover_metadata(cluster):
+    cluster.kill("manager-1")
+    erase_metadata(cluster)
+    cluster.start(only="manager-1")
+    recover_with_all_targets(cluster)
+    cluster.wait_until_healthy()

@@ -106,6 +106,7 @@ ReplyTask get_status(Call call) {
   } else {
     *reply.mutable_status() = call.leader.status.build_status(call.request.get_status());
     reply.mutable_status()->set_target_set_id(build_target_set(call.leader.state).compute_id());
+    reply.mutable_status()->set_command_sequence(call.leader.state.commands.get_committed_sequence());
   }
   co_return reply;
 }

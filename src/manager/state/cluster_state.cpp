@@ -3,6 +3,7 @@
 #include "base/simulation_hooks.h"
 #include "manager/state/volume_names.h"
 #include "protocol/names.h"
+#include "protocol/volume_descriptor.h"
 
 #include <cmath>
 
@@ -454,7 +455,11 @@ void ClusterState::publish_volume(Volume& volume) {
 
 void ClusterState::publish_content(Volume& volume) {
   publish_volume(volume);
-  edit_volume(volume).mutable_state()->mutable_volume()->set_content_version(volume.get_version());
+  pb::VolumeRecord& record = *edit_volume(volume).mutable_state()->mutable_volume();
+  record.set_content_version(volume.get_version());
+  record.clear_content_checksum();
+  if (get_feature_level() < FeatureLevel::kLevel4)
+    record.set_content_checksum(compute_content_checksum(volume.get_state()));
 }
 
 void ClusterState::publish_record(Volume& volume) {

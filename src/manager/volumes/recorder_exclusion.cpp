@@ -3,8 +3,8 @@
 namespace twinblock::manager {
 namespace {
 
-const pb::StoredAttachmentKeys& get_keys(const Attachment& attachment) {
-  return attachment.volume->stored->attachment_keys(attachment.volume->get_attachment_index(attachment));
+const pb::AttachmentRecord& get_record(const Attachment& attachment) {
+  return attachment.volume->get_attachment_record(attachment);
 }
 
 template <typename Message>
@@ -14,9 +14,9 @@ bool is_application(const Message& message) {
 
 }  // namespace
 
-bool is_recorder(const Attachment& attachment) { return get_keys(attachment).is_recorder(); }
+bool is_recorder(const Attachment& attachment) { return get_record(attachment).is_recorder(); }
 
-bool is_application_writer(const Attachment& attachment) { return is_application(get_keys(attachment)); }
+bool is_application_writer(const Attachment& attachment) { return is_application(get_record(attachment)); }
 
 bool is_excluded_by_recorder(const Attachment& attachment, const pb::AttachRequest& request) {
   return is_application(request) && is_recorder(attachment);

@@ -1,6 +1,7 @@
 // `history record` overwrites a volume in which it has found no data of an application. That finding holds
 // only until an application can write, so the two never have writable attachments at the same time, and a
-// recorder cannot attach if an application has had one since the inspection began.
+// recorder cannot attach if an application has had one since the inspection began. A metadata recovery
+// loses the ended attachments, so the recorder repeats the inspection after one.
 #pragma once
 
 #include "manager/state/cluster_state.h"

@@ -50,8 +50,8 @@ Json convert_field(const Message& message, const FieldDescriptor* field, int ind
 }  // namespace
 
 std::vector<const FieldDescriptor*> list_public_fields(const google::protobuf::Descriptor& message) {
-  constexpr std::string_view kInternalNames[] = {"reservation_keys", "content_version", "naming_revision",
-                                                 "replica_descriptors"};
+  constexpr std::string_view kInternalNames[] = {"reservation_keys",    "content_version",  "naming_revision",
+                                                 "replica_descriptors", "content_checksum", "is_recorder"};
   std::vector<const FieldDescriptor*> fields;
   for (int index = 0; index < message.field_count(); ++index) {
     if (std::ranges::count(kInternalNames, message.field(index)->name()) == 0)

@@ -6,6 +6,7 @@
 
 #include "base/files.h"
 #include "config/credential_files.h"
+#include "manager/commands/command_table.h"
 #include "protocol/control_channel.h"
 #include "server/admin/access_token.h"
 #include "server/admin/api_routes.h"
@@ -96,16 +97,47 @@ uint64_t derive_idempotency_key(const PeerIdentity& peer, const std::string& hea
   return std::max<uint64_t>(load_object<uint64_t>(get_object_bytes(digest)), 1);
 }
 
-// The command log keeps a key for a limited number of commands. A later retry would find any newer volume
-// with the name.
-Status check_repeatable_deletion(const pb::AdminRequest& request) {
+// Whether a second execution at any later time destroys and reverts nothing.
+bool is_safe_to_repeat(const pb::AdminRequest& request) {
+  switch (request.command_case()) {
+    case pb::AdminRequest::kCreateVolume:
+    case pb::AdminRequest::kDeleteVolume:  // These three name the ids, which no later volume gets.
+    case pb::AdminRequest::kPurgeVolume:
+    case pb::AdminRequest::kDeleteUnknownVolumes:
+    case pb::AdminRequest::kRevokeCredential:
+    case pb::AdminRequest::kRecoverMetadata:  // It runs without a command log, and stores its own key.
+      return true;
+    case pb::AdminRequest::kUpdateVolume: {
+      pb::UpdateVolume settings = request.update_volume();
+      settings.clear_name();
+      settings.clear_volume_id();
+      settings.clear_size_bytes();
+      settings.clear_expected_size_bytes();
+      return settings.ByteSizeLong() == 0;
+    }
+    default:
+      return manager::is_query(request);
+  }
+}
+
+// The command log keeps a key for a limited number of commands, and a metadata recovery can lose it. The
+// request itself must then stop a retry from acting again.
+Status check_retry_preconditions(const pb::AdminRequest& request) {
+  if (!request.may_be_resend()) return {};
   const bool lacks_volume_id = (request.has_delete_volume() && request.delete_volume().volume_id() == 0) ||
                                (request.has_retain_volume() && request.retain_volume().volume_id() == 0) ||
                                (request.has_purge_volume() && request.purge_volume().volume_id() == 0);
-  if (!request.may_be_resend() || !lacks_volume_id) return {};
+  if (lacks_volume_id) {
+    return {ErrorCode::kInvalidArgument,
+            "a deletion or purge with an Idempotency-Key requires volume_id in its body, so that no retry "
+            "reaches a newer volume with that name; GET /v1/volumes lists the ids"};
+  }
+  if (request.has_first_sent_after_sequence() || is_safe_to_repeat(request)) return {};
   return {ErrorCode::kInvalidArgument,
-          "a deletion or purge with an Idempotency-Key requires volume_id in its body, so that no retry "
-          "reaches a newer volume with that name; GET /v1/volumes lists the ids"};
+          "with an Idempotency-Key, this request requires the header Command-Sequence, so that no retry "
+          "reverts a later change; "
+          "take command_sequence from GET /v1/status before the first attempt, and send that value with "
+          "every attempt"};
 }
 
 HttpResponse make_json_response(int status_code, const Json& body) {
@@ -197,7 +229,7 @@ Task<> ApiServer::execute_request(PeerIdentity peer, pb::AdminRequest request, H
   }
   request.set_idempotency_key(derive_idempotency_key(peer, http_request.idempotency_key));
   request.set_may_be_resend(request.idempotency_key() != 0);
-  if (const Status status = check_repeatable_deletion(request); !status.is_ok())
+  if (const Status status = check_retry_preconditions(request); !status.is_ok())
     co_return respond(make_error_response(status));
   if (request.idempotency_key() == 0) request.set_idempotency_key(environment_.get_random()());
   Result<pb::AdminReply> reply = co_await manager_.execute_admin_request(peer, request);

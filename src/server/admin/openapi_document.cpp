@@ -132,6 +132,13 @@ Json describe_operation(const ApiRoute& route, SchemaBuilder& schemas) {
         "With it, a deletion or purge requires volume_id."},
        {"schema", {{"type", "string"}}}});
   operation["parameters"].push_back(
+      {{"name", "Command-Sequence"},
+       {"in", "header"},
+       {"description",
+        "The command_sequence of the status before the first attempt, and the same in each retry. "
+        "A request that can revert a later change requires it with an Idempotency-Key."},
+       {"schema", {{"type", "integer"}, {"format", "int64"}}}});
+  operation["parameters"].push_back(
       {{"name", "Target-Set-Id"},
        {"in", "header"},
        {"description", "The command starts only while the status has this target_set_id."},

@@ -50,6 +50,7 @@ HttpRequest convert_request(http::request<http::string_body>& message) {
           .authorization = message[http::field::authorization],
           .content_type = message[http::field::content_type],
           .idempotency_key = message["Idempotency-Key"],
+          .command_sequence = message["Command-Sequence"],
           .target_set_id = message["Target-Set-Id"],
           .body = std::move(message.body()),
           .query = query_offset == std::string::npos ? "" : target.substr(query_offset + 1)};

@@ -16,6 +16,7 @@ struct HttpRequest {
   std::string authorization;
   std::string content_type;
   std::string idempotency_key;
+  std::string command_sequence;
   std::string target_set_id;
   std::string body;
   // DER. Empty unless the client proved a certificate of the authority. The handler must check its expiry.

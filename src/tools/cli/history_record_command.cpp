@@ -5,6 +5,7 @@
 
 #include "config/cluster_config.h"
 #include "io/task_scope.h"
+#include "manager/metadata/metadata_builder.h"
 #include "protocol/manager_connection.h"
 #include "server/process/process_support.h"
 #include "server/transport/cluster_transport.h"
@@ -188,6 +189,19 @@ class RecordingRun {
     if (inspection.is_ok()) inspections_[volume_name] = *inspection;
   }
 
+  // A metadata recovery loses the record of the applications that have attached since the inspection.
+  Task<Status> renew_inspection(Attachment& attachment, std::string volume_name) {
+    VolumeInspection& inspection = inspections_.at(volume_name);
+    if (attachment.get_volume_state().volume().volume_id() != inspection.volume_id)
+      co_return make_error(ErrorCode::kAlreadyExists, "another volume has taken the name {}", volume_name);
+    const auto get_generation = [](AttachmentId id) { return to_integer(id) >> manager::kGenerationShift; };
+    if (get_generation(attachment.get_id()) == get_generation(inspection.attachment_id)) co_return Status();
+    TWINBLOCK_CO_RETURN_IF_ERROR(
+        co_await check_data_blocks(attachment, options_.overwrites_unreadable_blocks));
+    inspection.attachment_id = attachment.get_id();
+    co_return Status();
+  }
+
   // Ends the run if the volume is no longer the one in which the inspection has found no foreign data.
   Task<Result<std::unique_ptr<RecordedAttachment>>> attach_volume(Node& node, std::string volume_name) {
     const VolumeInspection inspection = inspections_[volume_name];
@@ -198,12 +212,14 @@ class RecordingRun {
         .inspecting_attachment_id = inspection.attachment_id};
     auto attachment =
         co_await RecordedAttachment::attach(*node.client, node.name, attach_options, recording_);
-    if (attachment.is_ok() && inspection.volume_id != 0 &&
-        (*attachment)->get_volume_id() != inspection.volume_id) {
-      std::ignore = co_await (*attachment)->detach();
-      attachment = make_error(ErrorCode::kAlreadyExists, "another volume has taken the name {}", volume_name);
+    if (attachment.is_ok() && inspection.volume_id != 0) {
+      const Status status = co_await renew_inspection((*attachment)->get_attachment(), volume_name);
+      if (!status.is_ok()) {
+        std::ignore = co_await (*attachment)->detach();
+        attachment = status;
+      }
     }
-    if (attachment.get_code() == ErrorCode::kAlreadyExists) {
+    if (attachment.get_code() == ErrorCode::kAlreadyExists || attachment.get_code() == ErrorCode::kDataLoss) {
       record_failure(attachment.get_status());
       stop_.request_stop();
     }

@@ -41,6 +41,8 @@ Task<Status> check_range(Attachment& attachment, ByteRange range, bool accepts_u
   co_return Status();
 }
 
+}  // namespace
+
 Task<Status> check_data_blocks(Attachment& attachment, bool accepts_unreadable_blocks) {
   const uint64_t size_bytes = attachment.get_volume_state().volume().size_bytes();
   for (uint64_t offset_bytes = 0; offset_bytes < size_bytes;) {
@@ -52,8 +54,6 @@ Task<Status> check_data_blocks(Attachment& attachment, bool accepts_unreadable_b
   }
   co_return Status();
 }
-
-}  // namespace
 
 Task<Result<VolumeInspection>> check_no_foreign_data(ClientNode& node, std::string volume_name,
                                                      bool accepts_unreadable_blocks) {

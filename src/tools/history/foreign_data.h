@@ -9,8 +9,11 @@ struct VolumeInspection {
   AttachmentId attachment_id{};  // For AttachOptions::inspecting_attachment_id.
 };
 
-// Fails with kAlreadyExists if the volume has data that no recorder wrote. It attaches read-only, so it
-// fences nobody. It reads every block that has data.
+// Fails with kAlreadyExists if the volume has data that no recorder wrote. It reads every block that has
+// data.
+Task<Status> check_data_blocks(Attachment& attachment, bool accepts_unreadable_blocks);
+
+// The same through a read-only attachment, which fences nobody.
 Task<Result<VolumeInspection>> check_no_foreign_data(ClientNode& node, std::string volume_name,
                                                      bool accepts_unreadable_blocks);
 

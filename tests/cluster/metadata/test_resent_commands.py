@@ -6,7 +6,7 @@ import pytest
 
 from harness.machine import TWINBLOCK, wait_until
 from operations_support import ApiClient, assert_refused
-from recovery_support import erase_metadata, recover_with_all_targets
+from recovery_support import erase_metadata, lose_and_recover_metadata
 
 
 def list_volume_names(cluster):
@@ -40,8 +40,11 @@ def test_http_commands_act_once_across_a_failover_and_a_reused_name(start_cluste
         ("POST", "/v1/stop", {}),
     ]
 
+    sequence = cluster.get_status()["command_sequence"]
+
     def send_commands():
         api = ApiClient(cluster, cluster.directory / "administrator.pem")
+        api.headers["Command-Sequence"] = sequence
         replies = []
         for index, command in enumerate(commands):
             api.headers["Idempotency-Key"] = f"key-{index}"
@@ -104,14 +107,6 @@ def test_http_deletion_with_a_volume_id_keeps_a_later_volume(cluster):
     assert list_volume_names(cluster) == ["data"]
 
 
-def lose_and_recover_metadata(cluster):
-    cluster.kill("manager-1")
-    erase_metadata(cluster)
-    cluster.start(only="manager-1")
-    recover_with_all_targets(cluster)
-    cluster.wait_until_healthy()
-
-
 def test_http_deletion_retried_across_a_metadata_recovery_keeps_a_later_volume(start_cluster):
     cluster = start_cluster(targets=2)
     for name in ("data", "unkeyed", "interactive"):
@@ -144,6 +139,7 @@ def test_http_update_retried_across_a_metadata_recovery_keeps_a_later_setting(st
     cluster.create_volume("data", "1M")
     api = ApiClient(cluster, cluster.directory / "administrator.pem")
     api.headers["Idempotency-Key"] = "update"
+    api.headers["Command-Sequence"] = cluster.get_status()["command_sequence"]
     assert api.send_request("PATCH", "/v1/volumes/data", {"iops_limit": 100})[0] == 200
     cluster.run("volume", "update", "data", iops_limit=200)
     lose_and_recover_metadata(cluster)
@@ -151,6 +147,50 @@ def test_http_update_retried_across_a_metadata_recovery_keeps_a_later_setting(st
     api.send_request("PATCH", "/v1/volumes/data", {"iops_limit": 100})
     iops_limit = cluster.show_volume("data")["iops_limit"]
     assert iops_limit == 200
+
+
+def test_keyed_http_request_that_can_revert_a_change_requires_the_command_sequence(start_cluster):
+    cluster = start_cluster(targets=2)
+    api = ApiClient(cluster, cluster.directory / "administrator.pem")
+    volume_id = cluster.show_volume(cluster.create_volume("data", "1M"))["volume_id"]
+    api.headers["Idempotency-Key"] = "key"
+    for request in [
+        ("POST", "/v1/volumes/data/delete-and-retain", {"volume_id": volume_id, "retention_seconds": 9}),
+        ("POST", "/v1/volumes/data/undelete", {}),
+        ("POST", "/v1/volumes/data/rename", {"new_name": "other"}),
+        ("PATCH", "/v1/volumes/data", {"is_protected": False}),
+        ("PATCH", "/v1/volumes/data", {"size_bytes": 2 << 20, "allowed_nodes": {}}),
+        ("POST", "/v1/volumes/data/fence", {"node_name": "node-1"}),
+        ("POST", "/v1/volumes/data/salvage", {}),
+        ("POST", "/v1/targets/target-1/drain", {}),
+        ("POST", "/v1/delete-diverged-replicas", {}),
+        ("POST", "/v1/confirm-drives", {}),
+        ("POST", "/v1/stop", {}),
+    ]:
+        status_code, body = api.send_request(*request)
+        assert status_code == 400 and "requires the header Command-Sequence" in body["message"], request
+    assert api.send_request("GET", "/v1/volumes")[0] == 200
+    assert api.send_request("PATCH", "/v1/volumes/data", {"size_bytes": 2 << 20})[0] == 200
+    for header in ("-1", "1x", str(1 << 64)):
+        api.headers["Command-Sequence"] = header
+        assert "Command-Sequence must be" in api.send_request("POST", "/v1/stop", {})[1]["message"]
+
+
+def test_http_retention_whose_key_is_unknown_after_a_recovery_is_not_executed(start_cluster):
+    cluster = start_cluster(targets=2)
+    api = ApiClient(cluster, cluster.directory / "administrator.pem")
+    body = {"volume_id": cluster.show_volume(cluster.create_volume("data", "1M"))["volume_id"]}
+    request = ("POST", "/v1/volumes/data/delete-and-retain", {**body, "retention_seconds": 1000})
+    sequence = api.send_request("GET", "/v1/status")[1]["command_sequence"]
+    assert api.send_request(*request)[0] == 200
+    cluster.run("volume", "undelete", "data")
+    lose_and_recover_metadata(cluster)
+
+    api.headers.update({"Idempotency-Key": "a key that no drive has", "Command-Sequence": sequence})
+    assert api.send_request(*request)[0] == 504
+    assert list_volume_names(cluster) == ["data"]
+    api.headers["Command-Sequence"] = api.send_request("GET", "/v1/status")[1]["command_sequence"]
+    assert api.send_request(*request)[0] == 200
 
 
 def test_command_line_resend_after_a_failover_keeps_a_later_volume(start_cluster):

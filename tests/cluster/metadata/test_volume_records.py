@@ -2,7 +2,8 @@
 
 import shutil
 
-from harness.machine import wait_until
+from harness.machine import TWINBLOCK, wait_until
+from harness.releases import parametrize_releases
 from metadata_support import (
     connect_all_targets,
     erase_target_counters,
@@ -15,7 +16,7 @@ from metadata_support import (
     write_block,
 )
 from operations_support import ApiClient, assert_refused, issue_credential, write_client_config
-from recovery_support import erase_metadata, make_block
+from recovery_support import erase_metadata, lose_and_recover_metadata, make_block
 
 
 def list_used_drive_uuids(cluster):
@@ -111,6 +112,7 @@ def test_http_deletion_with_a_key_requires_a_volume_id(cluster):
         ("POST", "/v1/volumes/data/purge", {}),
     ]:
         api.headers["Idempotency-Key"] = path
+        api.headers["Command-Sequence"] = cluster.get_status()["command_sequence"]
         status_code, reply = api.send_request(method, path, body)
         assert status_code == 400 and "requires volume_id" in reply["message"]
         if method == "POST":
@@ -138,3 +140,21 @@ def test_forced_recovery_after_a_reboot_keeps_the_recorded_revocations(start_clu
     result = cluster.run("cluster", "recover-metadata", allow_missing_targets=True, cluster=directory)
     assert "may be outdated: data" in result.stdout
     assert_refused(cluster.run("volume", "list", cluster=config_path, check=False), "has been revoked")
+
+
+@parametrize_releases(["1.2.0"])
+def test_earlier_leader_does_not_purge_a_recovered_deletion(stopped_cluster, release_directory):
+    cluster = stopped_cluster
+    cluster.binary_path = release_directory / "twinblock"
+    cluster.start(targets=2, drive_size="64M")
+    cluster.run("volume", "delete", cluster.create_volume("data", "1M"), retain=1000)
+    cluster.binary_path = TWINBLOCK
+    lose_and_recover_metadata(cluster)
+    cluster.kill("manager-1")
+    cluster.binary_path = release_directory / "twinblock"
+    cluster.start(only="manager-1")
+    cluster.wait_until_healthy()
+
+    [volume] = cluster.run_json("volume", "list", deleted=True)["volumes"]
+    assert volume["remaining_retention_seconds"] > 100 * 365 * 24 * 3600
+    cluster.run("volume", "undelete", "data")

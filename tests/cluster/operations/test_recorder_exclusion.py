@@ -5,7 +5,7 @@ from harness.history import History
 from maintenance_support import VOLUME_BYTES, start_targets, start_with_one_group, wait_for_problem
 from metadata_support import kill_simultaneously
 from operations_support import assert_refused
-from recovery_support import MIB, check_pattern, check_volume, write_pattern
+from recovery_support import MIB, check_pattern, check_volume, lose_and_recover_metadata, write_pattern
 
 
 def record_history(cluster, **options):
@@ -48,6 +48,31 @@ def test_preempted_recorder_does_not_return_after_the_application_has_detached(s
     recorder.process.resume()
     assert recorder.process.wait(60) == 1
     assert "an application may have written" in recorder.process.stderr_path.read_text()
+    check_pattern(connect_nbd(cluster.serve("data").get_uri()), "application", 4 * MIB)
+
+
+def test_recorder_excludes_an_application_after_a_metadata_recovery(start_cluster):
+    cluster = start_cluster(targets=2)
+    recorder = History(cluster, cluster.create_volume("data", "4M")).start_recorder("recorder")
+    lose_and_recover_metadata(cluster)
+    options = {"nbd": cluster.work_directory / "nbd.sock", "mode": "shared", "timeout_seconds": 30}
+    assert_refused(cluster.run("serve", "data", check=False, **options), "`twinblock history record`")
+    recorder.stop_without_errors()
+
+
+def test_preempted_recorder_does_not_return_after_a_metadata_recovery(start_cluster):
+    cluster = start_cluster(targets=2)
+    history = History(cluster, cluster.create_volume("data", "4M"))
+    recorder = history.start_recorder("recorder", reattach=True, preempt=True)
+    recorder.process.pause()
+    server = cluster.serve("data", mode="shared", preempt=True)
+    handle = connect_nbd(server.get_uri())
+    write_pattern(handle, "application", 4 * MIB)
+    handle.shutdown()
+    assert server.terminate() == 0
+    lose_and_recover_metadata(cluster)
+    recorder.process.resume()
+    assert recorder.process.wait(60) == 1
     check_pattern(connect_nbd(cluster.serve("data").get_uri()), "application", 4 * MIB)
 
 

@@ -1,7 +1,7 @@
 // A volume keeps its identity and its last settings through renames, retentions and metadata recoveries.
-#include <gtest/gtest-spi.h>
-
 #include "manager/metadata.pb.h"
+#include "manager/metadata/metadata_builder.h"
+#include "protocol/volume_descriptor.h"
 #include "unit/manager/recovery_fixture.h"
 
 namespace twinblock::manager {
@@ -116,12 +116,14 @@ class LateRetryTest : public VolumeIdentityTest {
   // Retries the deletion of "v" after an undelete, `rename_count` renames and a rotation of the command log.
   ErrorCode retry_deletion(int rename_count) {
     start();
+    const uint64_t sequence = get_status().command_sequence();
     const auto send_deletion = [&] {
       return simulation.run_task(managers[0].manager->execute_admin_request(
           {.role = Role::kAdministrator, .name = "administrator"},
           parse_message<pb::AdminRequest>(
-              "idempotency_key: 7 may_be_resend: true "
-              "retain_volume { name: 'v' volume_id: 1 retention_seconds: 1000 }")));
+              fmt::format("idempotency_key: 7 may_be_resend: true first_sent_after_sequence: {} "
+                          "retain_volume {{ name: 'v' volume_id: 1 retention_seconds: 1000 }}",
+                          sequence))));
     };
     EXPECT_OK(send_deletion().get_status());
     expect_admin("undelete_volume { name: 'v' }");
@@ -139,12 +141,9 @@ TEST_F(LateRetryTest, DeletionUndoesNoUndelete) {
   EXPECT_THAT(list_volume_ids(), ElementsAre(Pair("v", 1)));
 }
 
-using KnownIssueOfLateRetries = LateRetryTest;
-
-TEST_F(KnownIssueOfLateRetries, DeletionUndoesNoUndeleteAfterManyRenames) {
+TEST_F(LateRetryTest, DeletionUndoesNoUndeleteAfterManyRenames) {
   const ErrorCode code = retry_deletion(16);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(code, ErrorCode::kOk) << "the retry has deleted the volume",
-                          "has deleted");
+  EXPECT_NE(code, ErrorCode::kOk) << "the retry has deleted the volume";
 }
 
 TEST_F(VolumeIdentityTest, InterruptedNameChangesContinueUnderTheNextLeader) {
@@ -303,6 +302,19 @@ TEST_F(VolumeIdentityTest, ChangeOfAnEarlierLeaderIsNotListedAsConfirmed) {
   start_manager_process(0);
   simulation.run_for(15s);
   EXPECT_FALSE(is_first_volume_confirmed());
+}
+
+TEST_F(VolumeIdentityTest, ChangeOfAnEarlierLeaderOutranksARecordThatARecoveryMissed) {
+  start_during_upgrade();
+  create_volume("v");
+  pb::VolumeState changed = show_volume("v").volume();
+  expect_admin("update_volume { name: 'v' iops_limit: 1000 }");
+  const pb::VolumeState missed = show_volume("v").volume();
+  // A forced recovery restores the first record, and then an earlier release resizes the volume.
+  changed.set_state_version(uint64_t{1} << kGenerationShift);
+  EXPECT_TRUE(has_newer_content(missed, changed));
+  changed.mutable_volume()->set_size_bytes(2 * changed.volume().size_bytes());
+  EXPECT_TRUE(has_newer_content(changed, missed));
 }
 
 TEST_F(VolumeIdentityTest, RecordOfAForcedRecoveryIsUnconfirmed) {
