@@ -26,4 +26,12 @@ std::set<GroupId> list_groups_with_omitted_data(const ClusterState& state) {
   return group_ids;
 }
 
+void wake_groups_with_restored_data(ClusterState& state, const Drive& drive, const pb::DriveReport& report) {
+  const auto& group_ids = report.omitted_data_group_ids();
+  if (std::ranges::equal(group_ids, drive.report.omitted_data_group_ids())) return;
+  for (const uint32_t group_id : drive.report.omitted_data_group_ids()) {
+    if (Group* group = state.find_group(group_id)) state.wake_group(*group);
+  }
+}
+
 }  // namespace twinblock::manager
