@@ -33,8 +33,10 @@ bool ExportSession::update_access() {
 void ExportSession::record_disconnect() {
   if (!peer_kind_ || !is_nbdkit(*peer_kind_)) return confirm_all_replies();
   // With no fault, a client's reads of its own writes must not fail the next client.
-  for (const WriteTable::Entry& entry : answered_writes_) {
-    if (entry.is_observed_only_by_session) writes_.get_record(entry).flags &= ~WriteRecord::kObserved;
+  for (const WriteTable::EntryList* entries : {&relayed_writes_, &answered_writes_}) {
+    for (const WriteTable::Entry& entry : *entries) {
+      if (entry.is_observed_only_by_session) writes_.get_record(entry).flags &= ~WriteRecord::kObserved;
+    }
   }
 }
 
@@ -54,6 +56,7 @@ void ExportSession::update_answered_writes() {
   for (WriteTable::Entry& entry : answered_writes_) {
     writes_.set_process(entry, process_id_);
     if (has_resend_window()) writes_.get_record(entry).has_resend_window = 1;
+    if (peer_kind_) writes_.get_record(entry).has_resend_timeout = has_resend_timeout() ? 1 : 0;
   }
   schedule_poll();
 }
@@ -165,6 +168,8 @@ void ExportSession::confirm_replies_beyond_queue() {
   const uint64_t last_reply_number = reply_count_ - queue_depth_;
   if (protocol_ != WriteRecord::Protocol::kNbd || peer_kind_.value_or(PeerKind::kLinux) == PeerKind::kLinux)
     return confirm_replies(last_reply_number);
+  if (reply_count_ > kMaxRelayedQueueDepth)
+    remove_writes(relayed_writes_, reply_count_ - kMaxRelayedQueueDepth);
   while (!answered_writes_.empty() && answered_writes_.front().reply_number <= last_reply_number) {
     WriteTable::Entry& entry = answered_writes_.front();
     if (entry.reply_end_bytes > delivered_bytes_) {
@@ -173,8 +178,21 @@ void ExportSession::confirm_replies_beyond_queue() {
       delivered_bytes_ = std::max(delivered_bytes_, sent_bytes - std::min(sent_bytes, undelivered_bytes));
       if (entry.reply_end_bytes > delivered_bytes_) return;
     }
-    writes_.remove_entry(entry);
+    if (may_be_relay()) {
+      retain_relayed_write(entry);
+    } else {
+      writes_.remove_entry(entry);
+    }
   }
+}
+
+// Few clients have such a queue, so the record applies only within a resend window, and can be evicted.
+void ExportSession::retain_relayed_write(WriteTable::Entry& entry) {
+  WriteRecord& record = writes_.get_record(entry);
+  record.flags |= WriteRecord::kMatched;
+  record.was_delivered = record.has_resend_window = 1;
+  entry.AutoUnlinkHook::unlink();
+  relayed_writes_.push_back(entry);
 }
 
 // A reply is sent after record_reply(), so its end is known only later.
@@ -185,10 +203,14 @@ void ExportSession::record_reply_ends() {
   }
 }
 
+void ExportSession::remove_writes(WriteTable::EntryList& entries, uint64_t last_reply_number) {
+  while (!entries.empty() && entries.front().reply_number <= last_reply_number)
+    writes_.remove_entry(entries.front());
+}
+
 void ExportSession::confirm_replies(uint64_t last_reply_number) {
-  while (!answered_writes_.empty() && answered_writes_.front().reply_number <= last_reply_number) {
-    writes_.remove_entry(answered_writes_.front());
-  }
+  remove_writes(relayed_writes_, last_reply_number);
+  remove_writes(answered_writes_, last_reply_number);
 }
 
 // An unclassified peer may be a relay. On a shared volume, a reply that it drops would be enough to replace
@@ -240,6 +262,7 @@ void ExportSession::run_scheduled_poll() {
 }
 
 void ExportSession::abandon_writes() {
+  answered_writes_.splice(answered_writes_.begin(), relayed_writes_);
   answered_writes_.splice(answered_writes_.end(), held_writes_);
   while (!answered_writes_.empty()) writes_.abandon_entry(answered_writes_.front());
   release_process();
@@ -256,7 +279,7 @@ void ExportSession::save_state(pb::SessionState& state) const {
   }
   state.set_session_number(session_number_);
   state.set_opened_session_count(export_->opened_session_count_);
-  for (const WriteTable::EntryList* entries : {&answered_writes_, &held_writes_}) {
+  for (const WriteTable::EntryList* entries : {&relayed_writes_, &answered_writes_, &held_writes_}) {
     for (const WriteTable::Entry& entry : *entries) {
       state.add_write_indexes(entry.index);
       state.add_write_opened_session_counts(entry.opened_session_count);
@@ -272,6 +295,8 @@ void ExportSession::restore_state(const pb::SessionState& state) {
   ignores_delivery_ |= state.reuses_cookies() && !trusts_delivery();
   if (may_resend_on_other_session()) remaining_resend_time_ = kOpenSessionResendTime;
   ++reply_count_;
+  const std::set<uint32_t> observed_indexes(state.session_observed_indexes().begin(),
+                                            state.session_observed_indexes().end());
   for (int position = 0; position < state.write_indexes_size(); ++position) {
     const uint32_t index = state.write_indexes(position);
     WriteTable::Entry* entry = writes_.adopt_entry(index);
@@ -281,7 +306,7 @@ void ExportSession::restore_state(const pb::SessionState& state) {
     entry->opened_session_count = position < state.write_opened_session_counts_size()
                                       ? state.write_opened_session_counts(position)
                                       : session_number_;
-    entry->is_observed_only_by_session = std::ranges::count(state.session_observed_indexes(), index) > 0;
+    entry->is_observed_only_by_session = observed_indexes.contains(index);
     entry->client_id = client_id_;
     entry->reply_number = reply_count_;
     answered_writes_.push_back(*entry);

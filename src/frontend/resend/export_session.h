@@ -45,6 +45,8 @@ class ExportSession : public AutoUnlinkHook {
   // Linux NBD does the latter at its request timeout, by default 30 s.
   static constexpr Duration kNewSessionResendTime = 5s;
   static constexpr Duration kOpenSessionResendTime = 60s;
+  // A relay reads replies ahead of its client, which may have this many requests outstanding.
+  static constexpr uint32_t kMaxRelayedQueueDepth = 16384;
 
   // The client has at most `queue_depth` requests outstanding. Its sessions have the same `client_id`, or 0.
   ExportSession(std::shared_ptr<Export> exported, Transport& transport, WriteRecord::Protocol protocol,
@@ -108,6 +110,9 @@ class ExportSession : public AutoUnlinkHook {
   bool has_resend_window() const {
     return has_linux_client_ || !peer_kind_ || resends_within_window(*peer_kind_);
   }
+  bool has_resend_timeout() const {
+    return has_linux_client_ || peer_kind_.value_or(PeerKind::kLinux) == PeerKind::kLinux;
+  }
   bool is_shared_by_clients() const { return peer_kind_ == PeerKind::kSharedNbdkit; }
   bool is_delivery_evidence() const;
   // Call it before each write.
@@ -127,11 +132,15 @@ class ExportSession : public AutoUnlinkHook {
   bool may_be_resending() const;
   bool has_new_abandoned_writes() const;
   void advance_resend_window();
+  // For a client that resends more than a queue of requests.
+  void extend_resend_window() { remaining_resend_count_ = queue_depth_ + 1; }
   Reply& get_last_reply(uint64_t tag);
   void record_command(uint64_t tag);
   void record_reply(uint64_t tag, WriteTable::EntryList& writes);
   void confirm_replies(uint64_t last_reply_number);
   void confirm_replies_beyond_queue();
+  void retain_relayed_write(WriteTable::Entry& entry);
+  void remove_writes(WriteTable::EntryList& entries, uint64_t last_reply_number);
   void record_reply_ends();
   WriteTable::Entries list_delivered_writes();
   void schedule_poll();
@@ -151,6 +160,7 @@ class ExportSession : public AutoUnlinkHook {
   bool may_have_replaced_input_ = true;
   bool has_replaced_session_ = false;
   WriteTable::EntryList answered_writes_;  // In the order of their replies.
+  WriteTable::EntryList relayed_writes_;   // Earlier ones, whose replies a relay may still hold.
   WriteTable::EntryList held_writes_;  // Their commands have arrived, and this session will not start them.
   // The resend window is open until both are used up.
   Duration remaining_resend_time_ = kNewSessionResendTime;

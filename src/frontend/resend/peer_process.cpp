@@ -42,6 +42,13 @@ bool has_option(const std::vector<std::string>& arguments, std::string_view name
                              [&](const std::string& argument) { return argument.starts_with(name); });
 }
 
+// nbdsh is `python3 -m nbd`, and its standard input has commands.
+bool has_piped_client(int process_id, const std::vector<std::string>& arguments) {
+  const bool is_nbdsh = (arguments.size() > 1 && arguments[1] == "-mnbd") ||
+                        (arguments.size() > 2 && arguments[1] == "-m" && arguments[2] == "nbd");
+  return has_pipe_channel(process_id, is_nbdsh);
+}
+
 // An emulator starts an NBD server only by a monitor command, so such a listener belongs to something else.
 bool is_on_command_line(const std::vector<std::string>& arguments, const ProcessChannel& listener) {
   for (size_t index = 1; index < arguments.size(); ++index) {
@@ -110,8 +117,9 @@ void PeerProcess::inspect() {
     update_kind();
   } else if (uses_libnbd(process_id_)) {
     socket_inodes_ = list_socket_inodes(process_id_);
+    const bool has_pipes = has_piped_client(process_id_, arguments);
     const std::optional<std::vector<ProcessChannel>> channels = list_channels(process_id_);
-    if (channels && channels->empty()) kind_ = PeerKind::kLibnbdClient;
+    if (channels && channels->empty() && !has_pipes) kind_ = PeerKind::kLibnbdClient;
     is_kind_final_ = false;
   }
 }
@@ -121,6 +129,8 @@ void PeerProcess::update_kind() {
   if (is_kind_final_ || (!is_emulator && kind_ != PeerKind::kLibnbdClient)) return;
   const size_t descriptor_count = count_descriptors(process_id_);
   if (std::exchange(descriptor_count_, descriptor_count) == descriptor_count) return;
+  // The standard input was checked at the handshake.
+  if (!is_emulator && has_pipe_channel(process_id_, true)) kind_ = PeerKind::kPossibleRelay;
   // The kernel takes milliseconds to list its TCP sockets.
   const std::set<uint64_t> previous_inodes = std::exchange(socket_inodes_, list_socket_inodes(process_id_));
   if (std::ranges::includes(previous_inodes, socket_inodes_)) return;

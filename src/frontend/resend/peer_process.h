@@ -14,7 +14,7 @@ enum class PeerKind : uint8_t {
   kPossibleRelay = 1,  // Any peer without one of the other kinds.
   kLinux,              // A driver of this machine's kernel.
   kQemuClient,         // QEMU without an NBD server.
-  kLibnbdClient,       // A user of libnbd without an inbound socket. libnbd never resends.
+  kLibnbdClient,       // A user of libnbd without an inbound socket or pipe. libnbd never resends.
   kDeclaredClient,     // Any other peer with --nbd-peers direct.
   kQemuServer,         // QEMU with an NBD server, or with a listening socket that may be one.
   kNbdkit,

@@ -5,10 +5,12 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <filesystem>
 #include <fstream>
 #include <iterator>
 #include <map>
+#include <ranges>
 #include <set>
 #include <sstream>
 
@@ -27,15 +29,21 @@ std::vector<std::filesystem::path> list_descriptor_paths(int process_id) {
   return paths;
 }
 
+// Returns nothing unless the file has the type `file_type`, such as S_IFSOCK.
+std::optional<uint64_t> find_inode(const std::filesystem::path& path, int file_type) {
+  // With a sync, it could wait for a file server.
+  struct statx status{};
+  if (statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_TYPE | STATX_INO, &status) != 0 ||
+      (status.stx_mode & S_IFMT) != file_type)
+    return std::nullopt;
+  return status.stx_ino;
+}
+
 // Returns the inodes by descriptor.
 std::map<int, uint64_t> list_sockets(int process_id) {
   std::map<int, uint64_t> sockets;
   for (const std::filesystem::path& path : list_descriptor_paths(process_id)) {
-    // With a sync, it could wait for a file server.
-    struct statx status{};
-    if (statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_TYPE | STATX_INO, &status) == 0 &&
-        S_ISSOCK(status.stx_mode))
-      sockets[std::stoi(path.filename())] = status.stx_ino;
+    if (const auto inode = find_inode(path, S_IFSOCK)) sockets[std::stoi(path.filename())] = *inode;
   }
   return sockets;
 }
@@ -54,6 +62,22 @@ void read_socket_table(int process_id, std::string_view name, std::set<uint64_t>
   }
 }
 
+struct PipeEnds {
+  bool is_readable = false;
+  bool is_writable = false;
+  bool is_external_input = false;
+};
+
+// A descriptor that a program opens itself has O_CLOEXEC in all current runtimes.
+bool is_inherited(int process_id, int descriptor) {
+  std::ifstream fields(fmt::format("/proc/{}/fdinfo/{}", process_id, descriptor));
+  int flags = 0;
+  for (std::string name; fields >> name;) {
+    if (name == "flags:" && fields >> std::oct >> flags) return (flags & O_CLOEXEC) == 0;
+  }
+  return false;
+}
+
 }  // namespace
 
 size_t count_descriptors(int process_id) {
@@ -69,6 +93,31 @@ std::set<uint64_t> list_socket_inodes(int process_id) {
   std::set<uint64_t> inodes;
   for (const auto& [descriptor, inode] : list_sockets(process_id)) inodes.insert(inode);
   return inodes;
+}
+
+bool has_pipe_channel(int process_id, bool ignores_standard_input) {
+  std::map<std::string, PipeEnds> pipes;
+  for (const std::filesystem::path& path : list_descriptor_paths(process_id)) {
+    struct stat link{};
+    if (!find_inode(path, S_IFIFO) || lstat(path.c_str(), &link) != 0) continue;
+    const int descriptor = std::stoi(path.filename());
+    std::error_code error;
+    const std::string name = std::filesystem::read_symlink(path, error);
+    const bool is_named = !name.starts_with("pipe:");
+    // The mode of the link is that of the descriptor. A server opens a FIFO for both, so that it sees no end.
+    const bool is_readable = (link.st_mode & S_IRUSR) != 0;
+    const bool is_writable = (link.st_mode & S_IWUSR) != 0;
+    PipeEnds& ends = pipes[is_named ? fmt::format("{}:{}", descriptor, name) : name];
+    if (is_named && is_readable && is_writable) return true;
+    ends.is_readable |= is_readable;
+    ends.is_writable |= is_writable;
+    ends.is_external_input |= descriptor == STDIN_FILENO ? !ignores_standard_input
+                                                         : is_named || is_inherited(process_id, descriptor);
+  }
+  const auto is_input = [](const PipeEnds& ends) { return ends.is_external_input && !ends.is_writable; };
+  const auto is_output = [](const PipeEnds& ends) { return !ends.is_readable; };
+  return std::ranges::any_of(pipes | std::views::values, is_input) &&
+         std::ranges::any_of(pipes | std::views::values, is_output);
 }
 
 std::optional<std::vector<ProcessChannel>> list_channels(int process_id) {

@@ -1,4 +1,4 @@
-// The sockets through which a local process could receive the requests of a client of its own.
+// The sockets and pipes through which a local process could receive the requests of a client of its own.
 #pragma once
 
 #include <cstdint>
@@ -21,6 +21,9 @@ struct ProcessChannel {
 // Returns 0 if the process has exited or cannot be inspected.
 size_t count_descriptors(int process_id);
 std::set<uint64_t> list_socket_inodes(int process_id);
+// Whether it can receive requests from another process through a pipe, and reply through a second one. The
+// pipes that it has created itself, to its children or between its threads, are no such input.
+bool has_pipe_channel(int process_id, bool ignores_standard_input);
 // Returns nothing if the process has exited or cannot be inspected.
 std::optional<std::vector<ProcessChannel>> list_channels(int process_id);
 

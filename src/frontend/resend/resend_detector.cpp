@@ -138,8 +138,13 @@ Result<Resend> ResendDetector::begin_resend(const ExportWrite& write, bool knows
   }
   const bool is_aborted = std::ranges::any_of(originals, std::bind_front(&ResendDetector::was_aborted, this));
   const bool is_late = std::ranges::any_of(originals, [this](const Entry* original) {
-    return may_resend_late(original) && original->process_id == 0;
+    return original->process_id == 0 && (may_resend_late(original) || !records_.can_expire(*original));
   });
+  const auto was_delivered = [this](const Entry* original) {
+    return table_.get_record(*original).was_delivered != 0;
+  };
+  if (arrived_in_resend_window_ && session_.may_be_relay() && std::ranges::any_of(originals, was_delivered))
+    session_.extend_resend_window();
   const WriteTable::Entries sorted_originals = sort_by_address(originals);
   const Result<Entry*> entry = record_write_start(write, flags, sorted_originals);
   if (!entry.is_ok()) return entry.get_status();
@@ -361,6 +366,7 @@ Result<Entry*> ResendDetector::add_record(const ExportWrite& write, uint8_t flag
                         .kind = write.kind,
                         .flags = flags,
                         .protocol = session_.protocol_,
+                        .has_resend_timeout = static_cast<uint8_t>(session_.has_resend_timeout()),
                         .has_resend_window = static_cast<uint8_t>(session_.has_resend_window()),
                         .access_generation = access_generation_.value_or(0)});
   if (entry.is_ok()) {

@@ -33,11 +33,11 @@ bool ResendRecords::is_harmless(const WriteRecord& record) const {
          record.access_generation >= attachment_.get_access_generation();
 }
 
-// A process can be paused for any time, and its records end with it.
+// A process can be paused for any time, also behind nbdkit.
 bool ResendRecords::can_expire(const WriteTable::Entry& entry) {
   const WriteRecord& record = writes_.get_record(entry);
-  return is_harmless(record) ||
-         (record.has_resend_window != 0 && (entry.process_id == 0 || record.matches_any_data()));
+  return is_harmless(record) || record.has_resend_timeout != 0 ||
+         (record.has_resend_window != 0 && record.matches_any_data());
 }
 
 bool ResendRecords::limit_abandoned_writes() {

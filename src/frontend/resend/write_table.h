@@ -41,9 +41,11 @@ struct WriteRecord {
   uint32_t attach_count = 0;  // pb::VolumeState::attach_count, as known when the write started.
   Kind kind = Kind::kUnused;
   uint8_t flags = 0;
-  Protocol protocol = Protocol::kNbd;
+  Protocol protocol : 4 = Protocol::kNbd;
+  uint8_t has_resend_timeout : 1 = 0;  // 1 if its client is known to stop resending, as Linux does.
+  uint8_t reserved_bits : 3 = 0;
   uint8_t ends_with_export : 1 = 0;   // 1 if its client cannot reach a later export.
-  uint8_t was_delivered : 1 = 0;      // 1 if its reply was read from the socket, by a peer that is no proxy.
+  uint8_t was_delivered : 1 = 0;      // 1 if a direct client has read its reply, or a relay a queue ago.
   uint8_t has_resend_window : 1 = 0;  // 1 if its client is known to resend within a resend window.
   uint8_t process_slot : 5 = 0;       // Of the saved process that it ends with, or 0.
   uint32_t access_generation = 0;

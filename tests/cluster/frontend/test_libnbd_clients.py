@@ -1,6 +1,7 @@
 """Direct libnbd clients that send no NBD_CMD_DISC fail no later write of a shared export (rule F5)."""
 
 import errno
+import os
 import socket
 import subprocess
 import sys
@@ -11,6 +12,8 @@ from frontend_support import run_program
 from harness.known_issue import expect_defect, known_issue
 from pipelined_nbd_support import OLD_BLOCK
 from resend_support import read_and_overwrite
+
+NO_OUTPUT = {"stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL}
 
 
 @pytest.fixture
@@ -67,8 +70,12 @@ def test_write_of_an_exited_program_with_a_socket_as_input_may_be_resent(server)
 
 
 def test_write_of_an_exited_program_with_piped_input_can_be_repeated(server):
-    error_number = repeat_write_of_exited_program(server, input=b"", capture_output=True)
+    error_number = repeat_write_of_exited_program(server, input=b"", **NO_OUTPUT)
     assert error_number == 0
+
+
+def test_write_of_an_exited_program_with_piped_output_can_be_repeated(server):
+    assert repeat_write_of_exited_program(server, stdin=subprocess.DEVNULL, capture_output=True) == 0
 
 
 def test_write_of_a_program_that_listens_after_its_connect_may_be_resent(server):
@@ -90,9 +97,35 @@ def test_write_of_an_exited_program_with_datagram_sockets_can_be_repeated(server
     assert repeat_write_of_exited_program(server, statement, stdin=subprocess.DEVNULL) == 0
 
 
-@known_issue("a libnbd program that serves a client through pipes counts as a direct client")
 def test_write_that_a_program_has_received_through_a_pipe_may_be_resent(server):
     statement = "sys.argv[2] = sys.stdin.read()"
     error_number = repeat_write_of_exited_program(server, statement, input=OLD_BLOCK, capture_output=True)
+    assert error_number == errno.EIO
+
+
+def test_write_of_a_program_with_inherited_pipes_may_be_resent(server):
+    (request_reader, request_writer), (reply_reader, reply_writer) = os.pipe(), os.pipe()
+    try:
+        options = {"stdin": subprocess.DEVNULL, "pass_fds": [request_reader, reply_writer]}
+        assert repeat_write_of_exited_program(server, **options) == errno.EIO
+    finally:
+        for descriptor in (request_reader, request_writer, reply_reader, reply_writer):
+            os.close(descriptor)
+
+
+def test_write_of_a_program_that_opens_a_fifo_after_its_connect_may_be_resent(server, work_directory):
+    path = str(work_directory / "requests")
+    os.mkfifo(path)
+    statement = f"h.pwrite(bytes(512), 8192); requests = open({path!r}, 'r+b', 0)"
+    assert repeat_write_of_exited_program(server, statement, stdin=subprocess.DEVNULL) == errno.EIO
+
+
+@known_issue("pipes that a libnbd program has created itself do not make it a possible relay")
+def test_write_that_a_program_has_received_from_its_child_may_be_resent(server):
+    statement = (
+        "import subprocess; child = subprocess.Popen('cat', stdin=-1, stdout=-1, text=True); "
+        "child.stdin.write(sys.argv[2]); child.stdin.flush(); sys.argv[2] = child.stdout.read(4096)"
+    )
+    error_number = repeat_write_of_exited_program(server, statement, stdin=subprocess.DEVNULL)
     with expect_defect():
         assert error_number == errno.EIO

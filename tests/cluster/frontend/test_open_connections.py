@@ -9,7 +9,7 @@ from frontend_support import Daemon
 from harness.known_issue import expect_defect, known_issue
 from harness.machine import wait_until
 from pipelined_nbd_support import BLOCK_SIZE, MIB, NEW_BLOCK, OLD_BLOCK, READ, TRIM, WRITE, PipelinedNbdClient
-from resend_support import read_and_overwrite
+from resend_support import read_and_overwrite, start_proxy
 
 
 def start_daemon(cluster, peer_policy):
@@ -41,6 +41,18 @@ def test_resend_of_a_write_before_many_unread_replies_fails(cluster, peer_policy
     client.close()
     overwrite_old_block(observer)
     assert_resend_fails(daemon, observer)
+
+
+def test_resend_of_a_write_before_many_replies_that_a_relay_has_read_fails(cluster):
+    daemon = start_daemon(cluster, "auto")
+    proxy_path = cluster.work_directory / "proxy.sock"
+    proxy = start_proxy(cluster, f"UNIX-LISTEN:{proxy_path}", f"UNIX-CONNECT:{daemon.socket_path}")
+    client = PipelinedNbdClient(proxy_path)
+    # The daemon cannot see that the client, and not a buffer of the relay, has taken these replies.
+    for index in range(700):
+        assert client.write_bytes(OLD_BLOCK, index * BLOCK_SIZE) == 0
+    proxy.kill()
+    assert_resend_fails(daemon, read_and_overwrite(daemon))
 
 
 def test_resend_beside_the_open_connection_of_its_original_fails_until_that_reply_is_read(cluster):
