@@ -49,6 +49,12 @@ Status Export::record_relay() {
   return {};
 }
 
+bool Export::poll_relay_durability() {
+  if (relay_durability_check_ && status_.is_ok() && !relay_callback_ && relay_durability_check_())
+    relay_durability_check_ = nullptr;
+  return !relay_durability_check_ || !status_.is_ok();
+}
+
 bool Export::has_possible_relay() const {
   return std::ranges::any_of(sessions_, [](const AutoUnlinkHook& session) {
     return static_cast<const ExportSession&>(session).may_be_relay();

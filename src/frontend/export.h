@@ -59,6 +59,9 @@ class Export {
   // that durable, and is called until it has succeeded.
   void set_relay_callback(std::function<Status()> callback) { relay_callback_ = std::move(callback); }
   Status record_relay();
+  // The writes of a relayed NBD client wait until `check` has returned true after that.
+  void set_relay_durability_check(std::function<bool()> check) { relay_durability_check_ = std::move(check); }
+  bool poll_relay_durability();
   bool has_possible_relay() const;  // Among its open sessions.
   // The running requests and unsent replies of its connections.
   size_t& get_buffered_bytes() { return buffered_bytes_; }
@@ -120,6 +123,7 @@ class Export {
   std::function<void()> failure_callback_;
   std::function<void()> resize_callback_;
   std::function<Status()> relay_callback_;
+  std::function<bool()> relay_durability_check_;
   std::function<void()> device_loss_callback_;
   DefaultNameCallbacks default_name_callbacks_;
   OperationGate gate_;

@@ -52,6 +52,7 @@ class ExportRequest final : private WriteGuard {
   struct Comparison;
   struct Differences;
 
+  bool is_approval_ready(uint64_t& ticket) override;
   bool approve_transmission() override;
   Status check_write(const ByteRange& range) const;
   Status admit_write(const Write& write);

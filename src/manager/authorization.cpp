@@ -55,6 +55,7 @@ Status authorize_message(const PeerIdentity& peer, const pb::ControlMessage& mes
     case pb::ControlMessage::kDetachRequest:
     case pb::ControlMessage::kReservationRequest:
     case pb::ControlMessage::kAttachmentQuery:
+    case pb::ControlMessage::kNodeRecordRequest:
       return check_permission(is_node, peer, "act as a client node");
     default:
       return check_permission(false, peer,

@@ -2,7 +2,9 @@
 
 import contextlib
 import json
+import shutil
 import subprocess
+import uuid
 
 import nbd
 import pytest
@@ -57,12 +59,14 @@ class Daemon:
         self.node = node
         self.state_directory = cluster.work_directory / node
         self.socket_path = cluster.work_directory / f"{node}.sock"
+        self.launcher = []
         self.start()
 
     def start(self):
         self.process = self.cluster.spawn(
             self.node,
             [
+                *self.launcher,
                 self.cluster.binary_path,
                 "serve",
                 "--node",
@@ -86,6 +90,24 @@ class Daemon:
             or self.run("daemon", "status", check=False).returncode == 0,
             "the daemon's control socket",
         )
+
+    def change_boot_id(self):
+        """Later starts see a reboot of the machine."""
+        boot_id = str(uuid.uuid4())
+        path = self.cluster.work_directory / boot_id
+        path.write_text(f"{boot_id}\n")
+        script = 'mount --bind "$0" /proc/sys/kernel/random/boot_id && exec "$@"'
+        self.launcher = ["unshare", "--mount", "sh", "-c", script, path]
+
+    def reboot_without_state(self):
+        """Precondition: the process has ended."""
+        self.change_boot_id()
+        self.start_without_state()
+
+    def start_without_state(self):
+        shutil.rmtree(self.state_directory)
+        self.socket_path.unlink(missing_ok=True)
+        self.start()
 
     def restart(self, restart_kind):
         """`restart_kind` is "planned" or "crash"."""

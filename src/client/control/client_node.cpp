@@ -58,6 +58,8 @@ class Node final : public MultiQueueNode,
   }
   Task<Status> check_manager(Duration timeout) override;
   Task<Result<pb::AttachmentList>> list_attachments(pb::AttachmentQuery query, Duration timeout) override;
+  Task<Result<pb::NodeRecordReply>> access_node_record(pb::NodeRecordRequest request,
+                                                       Duration timeout) override;
   Task<Result<pb::AdminReply>> call_admin(pb::AdminRequest request, Duration timeout) override {
     manager_message_count_ += 2;
     return manager_.call_admin(std::move(request), environment_.get_time() + timeout);
@@ -240,6 +242,17 @@ Task<Result<pb::AttachmentList>> Node::list_attachments(pb::AttachmentQuery quer
   auto reply = co_await call_manager(std::move(message), timeout);
   if (!reply.is_ok()) co_return reply.get_status();
   co_return std::move(*reply->mutable_attachment_list());
+}
+
+Task<Result<pb::NodeRecordReply>> Node::access_node_record(pb::NodeRecordRequest request, Duration timeout) {
+  if (manager_.get_feature_level() == FeatureLevel::kUnknown)
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await check_manager(timeout));
+  if (manager_.get_feature_level() < FeatureLevel::kLevel4) co_return ErrorCode::kUnsupportedVersion;
+  pb::ControlMessage message;
+  *message.mutable_node_record_request() = std::move(request);
+  auto reply = co_await call_manager(std::move(message), timeout);
+  if (!reply.is_ok()) co_return reply.get_status();
+  co_return std::move(*reply->mutable_node_record_reply());
 }
 
 void Node::send_to_manager(const pb::ControlMessage& message) {

@@ -10,6 +10,7 @@
 #include "io/environment.h"
 #include "io/network.h"
 #include "protocol/admin.pb.h"
+#include "protocol/node_record.pb.h"
 
 namespace twinblock {
 
@@ -55,6 +56,11 @@ class ClientNode {
   // Succeeds if a leader executes a request of this node.
   virtual Task<Status> check_manager(Duration timeout) = 0;
   virtual Task<Result<pb::AttachmentList>> list_attachments(pb::AttachmentQuery query, Duration timeout) = 0;
+  // Fails with kUnsupportedVersion until the cluster has feature level 4.
+  virtual Task<Result<pb::NodeRecordReply>> access_node_record(pb::NodeRecordRequest /*request*/,
+                                                               Duration /*timeout*/) {
+    co_return ErrorCode::kUnsupportedVersion;
+  }
   // Needs the credential of an administrator.
   virtual Task<Result<pb::AdminReply>> call_admin(pb::AdminRequest request, Duration timeout) = 0;
   virtual const IoMetrics& get_read_metrics() const = 0;

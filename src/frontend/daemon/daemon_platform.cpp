@@ -66,6 +66,8 @@ class LinuxPlatform final : public DaemonPlatform {
     }
   }
 
+  std::string get_boot_id() const override { return read_boot_id(); }
+  bool has_saved_remote_restrictions() const override { return remote_restrictions_.is_saved(); }
   bool is_from_earlier_boot(const pb::DaemonState& state) const override { return has_rebooted_since(state); }
 
   Status load_remote_restrictions(pb::DaemonState& state) const override {

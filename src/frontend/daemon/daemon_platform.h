@@ -33,9 +33,11 @@ class DaemonPlatform {
   bool has_socket_file(const std::string& path) const { return get_socket_file_id(path) != 0; }
   // Creates a socket file with no listener, as a crash leaves one.
   virtual void create_socket_file(const std::string& path) = 0;
+  virtual std::string get_boot_id() const { return {}; }
   virtual bool is_from_earlier_boot(const pb::DaemonState& /*state*/) const { return false; }
   // See RemoteRestrictions.
   virtual Status load_remote_restrictions(pb::DaemonState& /*state*/) const { return {}; }
+  virtual bool has_saved_remote_restrictions() const { return true; }
   // The state outlives a crash of the process, but not a reboot.
   virtual Status save_state(const pb::DaemonState& state) = 0;
   // Unlike save_state(), it fails on a full file system.

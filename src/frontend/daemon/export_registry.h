@@ -3,6 +3,7 @@
 #include "client/control/client_node.h"
 #include "frontend/daemon/daemon_platform.h"
 #include "frontend/daemon/nbd_names.h"
+#include "frontend/daemon/restriction_backup.h"
 #include "frontend/nvme_tcp/server.h"
 
 namespace twinblock {
@@ -24,6 +25,7 @@ class ExportRegistry {
   ExportRegistry(Environment& environment, DaemonPlatform& platform, ClientNode& node,
                  std::string allowed_host_nqn, std::function<Status()> save_state);
 
+  void set_restriction_backup(RestrictionBackup& backup) { restriction_backup_ = &backup; }
   const ExportTable& get_nbd_exports() const { return nbd_exports_; }
   NbdNames& get_nbd_names() { return nbd_names_; }
   const NbdNames& get_nbd_names() const { return nbd_names_; }
@@ -81,6 +83,7 @@ class ExportRegistry {
   Task<> find_local_clients(std::string volume_name);
   Status create_export(Entry& entry, std::unique_ptr<Attachment>& attachment, bool is_new_export);
   Task<Status> open_export(Entry& entry, pb::DaemonAttachRequest request, std::function<bool()> is_abandoned);
+  Task<Status> synchronize_restrictions(const Entry& entry, std::function<bool()> is_abandoned);
   // Runs `start`, which may read the partition table, and fails if that stalls.
   Task<Status> start_device(Entry& entry, Task<Status> start);
   Task<Status> remove_earlier_exports(const Entry& entry, std::string volume_uuid);
@@ -112,6 +115,7 @@ class ExportRegistry {
   DaemonPlatform& platform_;
   ClientNode& node_;
   std::function<Status()> save_state_;
+  RestrictionBackup* restriction_backup_ = nullptr;
   uint64_t saved_batch_count_ = 0;
   Status last_batch_status_;
   std::map<std::string, Entry> entries_;

@@ -39,17 +39,22 @@ std::string NbdNames::select_name(const pb::ExportRecord& record) {
 }
 
 void NbdNames::restrict_name(const std::string& name, const pb::ExportRecord& record, Successor successor) {
+  pb::NbdNameRestriction restriction;
+  restriction.set_volume_uuid(record.volume_uuid());
+  // The mode of `record` is irrelevant: a client of an earlier export may have reconnected with its writes.
+  restriction.set_allows_writes(successor == Successor::kSameVolume);
+  restriction.set_has_only_local_clients(record.has_only_local_clients());
+  add_restriction(name, restriction);
+}
+
+void NbdNames::add_restriction(const std::string& name, const pb::NbdNameRestriction& addition) {
   if (!is_rule_enabled(ProtocolRule::kF3ExportName)) return;
   if (restrictions_.size() >= kMaxRestrictionCount && !restrictions_.contains(name)) return;
-  const auto [position, is_new] = restrictions_.try_emplace(name);
-  pb::NbdNameRestriction& restriction = position->second;
-  // The mode of `record` is irrelevant: a client of an earlier export may have reconnected with its writes.
-  restriction.set_allows_writes((is_new || restriction.allows_writes()) &&
-                                successor == Successor::kSameVolume);
-  restriction.set_has_only_local_clients((is_new || restriction.has_only_local_clients()) &&
-                                         record.has_only_local_clients());
-  const bool is_only_volume = is_new || restriction.volume_uuid() == record.volume_uuid();
-  restriction.set_volume_uuid(is_only_volume ? record.volume_uuid() : "");
+  pb::NbdNameRestriction& restriction = restrictions_.try_emplace(name, addition).first->second;
+  restriction.set_allows_writes(restriction.allows_writes() && addition.allows_writes());
+  restriction.set_has_only_local_clients(restriction.has_only_local_clients() &&
+                                         addition.has_only_local_clients());
+  if (restriction.volume_uuid() != addition.volume_uuid()) restriction.clear_volume_uuid();
 }
 
 void NbdNames::restrict_selected_names(const pb::ExportRecord& record, Successor successor) {

@@ -41,6 +41,7 @@ class NbdNames {
   void restrict_name(const std::string& name, const pb::ExportRecord& record, Successor successor);
   // The same for each name by which a client may have selected that export, and could select a later one.
   void restrict_selected_names(const pb::ExportRecord& record, Successor successor);
+  void add_restriction(const std::string& name, const pb::NbdNameRestriction& addition);
 
   void save_state(pb::DaemonState& state) const;
   void restore_state(const pb::DaemonState& state);

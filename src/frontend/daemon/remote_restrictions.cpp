@@ -18,40 +18,14 @@ std::filesystem::path get_persistent_directory() {
   return std::filesystem::path(home_directory) / ".local/state/twinblock";
 }
 
-// A power loss interrupts the clients of each running export.
-RemoteRestrictions::Table list_remote_restrictions(const pb::DaemonState& state) {
-  NbdNames names;
-  names.restore_state(state);
-  for (const pb::ExportRecord& record : state.exports()) {
-    if (record.has_only_local_clients()) continue;
-    const bool allows_writes = record.mode() == pb::ATTACHMENT_MODE_READ_ONLY && record.failure().empty();
-    using enum NbdNames::Successor;
-    names.restrict_selected_names(record, allows_writes ? kSameVolume : kSameVolumeReadOnly);
-  }
-  pb::DaemonState restricted_state;
-  names.save_state(restricted_state);
-  RemoteRestrictions::Table restrictions;
-  for (const auto& [name, restriction] : restricted_state.nbd_name_restrictions()) {
-    if (!restriction.has_only_local_clients())
-      restrictions[name] = {restriction.volume_uuid(), restriction.allows_writes()};
-  }
-  return restrictions;
-}
-
-Status write_restrictions(const std::filesystem::path& path, const RemoteRestrictions::Table& restrictions) {
+Status write_restrictions(const std::filesystem::path& path, const RestrictionTable& restrictions) {
   // If a power loss undoes the removal, an export only gets a new name.
   if (restrictions.empty()) {
     unlink(path.c_str());
     return {};
   }
-  pb::DaemonState state;
-  state.set_format_version(kDaemonStateVersion);
+  pb::DaemonState state = encode_restrictions(restrictions);
   state.set_boot_id(read_boot_id());
-  for (const auto& [name, fields] : restrictions) {
-    pb::NbdNameRestriction& restriction = (*state.mutable_nbd_name_restrictions())[name];
-    restriction.set_volume_uuid(fields.first);
-    restriction.set_allows_writes(fields.second);
-  }
   TWINBLOCK_RETURN_IF_ERROR(create_private_directory(path.parent_path()));
   TWINBLOCK_RETURN_IF_ERROR(sync_parent_directory(path.parent_path()));
   return write_file(path, state.SerializeAsString());
@@ -59,11 +33,54 @@ Status write_restrictions(const std::filesystem::path& path, const RemoteRestric
 
 }  // namespace
 
-RemoteRestrictions::RemoteRestrictions(const std::filesystem::path& nbd_socket_path) {
-  const std::string path = std::filesystem::absolute(nbd_socket_path).lexically_normal();
-  path_ = get_persistent_directory() /
-          fmt::format("{}-{:08x}.state", nbd_socket_path.filename().string(), compute_crc32c(to_bytes(path)));
+RestrictionTable list_crash_restrictions(const pb::DaemonState& state, ClientScope scope) {
+  NbdNames names;
+  names.restore_state(state);
+  for (pb::ExportRecord record : state.exports()) {
+    if (scope == ClientScope::kRemote && record.has_only_local_clients()) continue;
+    const bool allows_writes = record.mode() == pb::ATTACHMENT_MODE_READ_ONLY && record.failure().empty();
+    using enum NbdNames::Successor;
+    const NbdNames::Successor successor = allows_writes ? kSameVolume : kSameVolumeReadOnly;
+    names.restrict_selected_names(record, successor);
+    if (scope == ClientScope::kRemote || record.nbd_export_name().empty()) continue;
+    // A client may select the empty name at any time, and its handshake waits for no manager.
+    record.set_has_only_local_clients(true);
+    names.restrict_name(NbdNames::kDefaultName, record, successor);
+  }
+  pb::DaemonState restricted_state;
+  names.save_state(restricted_state);
+  if (scope == ClientScope::kRemote) remove_local_restrictions(restricted_state);
+  RestrictionTable restrictions;
+  for (const auto& [name, fields] : restricted_state.nbd_name_restrictions())
+    restrictions[name] = {fields.volume_uuid(), fields.allows_writes(), fields.has_only_local_clients()};
+  return restrictions;
 }
+
+pb::DaemonState encode_restrictions(const RestrictionTable& restrictions) {
+  pb::DaemonState state;
+  state.set_format_version(kDaemonStateVersion);
+  for (const auto& [name, fields] : restrictions) {
+    pb::NbdNameRestriction& restriction = (*state.mutable_nbd_name_restrictions())[name];
+    restriction.set_volume_uuid(fields.volume_uuid);
+    restriction.set_allows_writes(fields.allows_writes);
+    restriction.set_has_only_local_clients(fields.has_only_local_clients);
+  }
+  return state;
+}
+
+void remove_local_restrictions(pb::DaemonState& state) {
+  auto& restrictions = *state.mutable_nbd_name_restrictions();
+  for (auto entry = restrictions.begin(); entry != restrictions.end();)
+    entry = entry->second.has_only_local_clients() ? restrictions.erase(entry) : std::next(entry);
+}
+
+uint32_t compute_socket_checksum(const std::filesystem::path& nbd_socket_path) {
+  return compute_crc32c(to_bytes(std::filesystem::absolute(nbd_socket_path).lexically_normal().string()));
+}
+
+RemoteRestrictions::RemoteRestrictions(const std::filesystem::path& nbd_socket_path)
+    : path_(get_persistent_directory() / fmt::format("{}-{:08x}.state", nbd_socket_path.filename().string(),
+                                                     compute_socket_checksum(nbd_socket_path))) {}
 
 Status RemoteRestrictions::load_restrictions(pb::DaemonState& state) const {
   if (!is_existing_path(path_)) return {};
@@ -77,14 +94,12 @@ Status RemoteRestrictions::load_restrictions(pb::DaemonState& state) const {
 }
 
 void RemoteRestrictions::save_restrictions(const pb::DaemonState& state) {
-  RemoteRestrictions::Table restrictions = list_remote_restrictions(state);
+  RestrictionTable restrictions = list_crash_restrictions(state, ClientScope::kRemote);
   if (restrictions == saved_restrictions_) return;
   const Status status = write_restrictions(path_, restrictions);
-  if (status.is_ok()) {
-    saved_restrictions_ = std::move(restrictions);
-  } else if (!std::exchange(has_logged_failure_, true)) {
-    spdlog::warn("{}; after a reboot, stop the relayed NBD clients before this daemon starts", status);
-  }
+  saved_restrictions_ = status.is_ok() ? std::optional(std::move(restrictions)) : std::nullopt;
+  if (!status.is_ok() && !std::exchange(has_logged_failure_, true))
+    spdlog::warn("{}; the first write of a relayed NBD client will wait for a manager", status);
 }
 
 }  // namespace twinblock

@@ -12,11 +12,26 @@
 
 namespace twinblock {
 
+// As pb::NbdNameRestriction.
+struct NameRestriction {
+  std::string volume_uuid;
+  bool allows_writes = false;
+  bool has_only_local_clients = false;
+
+  bool operator==(const NameRestriction&) const = default;
+};
+using RestrictionTable = std::map<std::string, NameRestriction>;
+
+enum class ClientScope : uint8_t { kRemote, kAll };
+
+// Those of `state`, and those that an interruption of the clients of its exports would add.
+RestrictionTable list_crash_restrictions(const pb::DaemonState& state, ClientScope scope);
+pb::DaemonState encode_restrictions(const RestrictionTable& restrictions);
+void remove_local_restrictions(pb::DaemonState& state);
+uint32_t compute_socket_checksum(const std::filesystem::path& nbd_socket_path);
+
 class RemoteRestrictions {
  public:
-  // The volume's UUID and whether writes are allowed, by name.
-  using Table = std::map<std::string, std::pair<std::string, bool>>;
-
   // The file is in $TWINBLOCK_PERSISTENT_DIRECTORY; else in /var/lib/twinblock-node for root, and in
   // ~/.local/state/twinblock for others.
   explicit RemoteRestrictions(const std::filesystem::path& nbd_socket_path);
@@ -25,10 +40,11 @@ class RemoteRestrictions {
   Status load_restrictions(pb::DaemonState& state) const;
   // Writes the file only if it changes. A machine may have no writable disk, so a failure is only logged.
   void save_restrictions(const pb::DaemonState& state);
+  bool is_saved() const { return saved_restrictions_.has_value(); }
 
  private:
   std::filesystem::path path_;
-  std::optional<Table> saved_restrictions_;
+  std::optional<RestrictionTable> saved_restrictions_;
   bool has_logged_failure_ = false;
 };
 

@@ -38,7 +38,7 @@ Status make_socket_error(const std::string& socket_path, std::string_view confli
   return make_error(
       ErrorCode::kBusy,
       "the socket {0} belongs to a process that {1}. If that process has ended, its NBD clients "
-      "may reconnect: stop them, remove {0}, and start again",
+      "may reconnect: stop them, remove {0}, and start again with --forget-nbd-clients",
       socket_path, conflict);
 }
 
@@ -60,14 +60,10 @@ Status check_socket_owner(const DaemonOptions& options, const DaemonPlatform& pl
 
 // Without the operator's statement, it removes only those that a reboot has ended.
 void remove_nbd_clients(const DaemonOptions& options, DaemonPlatform& platform, pb::DaemonState& state) {
-  const auto has_ended = [&](const auto& owner) {
-    return options.forgets_nbd_clients || owner.has_only_local_clients();
-  };
-  auto& restrictions = *state.mutable_nbd_name_restrictions();
-  for (auto entry = restrictions.begin(); entry != restrictions.end();)
-    entry = has_ended(entry->second) ? restrictions.erase(entry) : std::next(entry);
+  if (options.forgets_nbd_clients) state.clear_nbd_name_restrictions();
+  remove_local_restrictions(state);
   for (pb::ExportRecord& record : *state.mutable_exports()) {
-    if (!has_ended(record)) continue;
+    if (!options.forgets_nbd_clients && !record.has_only_local_clients()) continue;
     record.clear_nbd_export_name();
     record.clear_nbd_client_loss();
     record.clear_was_selected_as_default();

@@ -443,6 +443,17 @@ pb::StoredVolume& ClusterState::edit_volume(Volume& volume) {
   return volume.stored.record_;
 }
 
+void ClusterState::set_node_record(pb::NodeRecord record) {
+  const std::string path = record.path();
+  changes_.node_records.insert(path);
+  request_round();
+  if (record.value().empty()) {
+    node_records.erase(path);
+  } else {
+    node_records[path].stored.record_ = std::move(record);
+  }
+}
+
 void ClusterState::raise_commit_sequence(Drive& drive, uint64_t commit_sequence) {
   TWINBLOCK_CHECK(commit_sequence > drive.stored->commit_sequence());
   drive.stored.record_.set_commit_sequence(commit_sequence);

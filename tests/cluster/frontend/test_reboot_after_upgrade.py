@@ -1,8 +1,5 @@
 """A power loss of the machine of a daemon whose exports are from the previous release."""
 
-import shutil
-from pathlib import Path
-
 from frontend_support import Daemon, connect_nbd
 from harness.known_issue import expect_defect, known_issue
 from harness.machine import TWINBLOCK
@@ -24,12 +21,7 @@ def test_export_with_only_direct_clients_keeps_its_name(cluster, release_directo
     connect_nbd(daemon.get_uri("volume")).pwrite(bytes(4096), 0)
 
     daemon.process.kill()
-    boot_id = Path("/proc/sys/kernel/random/boot_id").read_bytes().strip()
-    for path in cluster.work_directory.glob("persistent/*.state"):
-        path.write_bytes(path.read_bytes().replace(boot_id, b"0" * len(boot_id)))
-    shutil.rmtree(daemon.state_directory)
-    daemon.socket_path.unlink()
-    daemon.start()
+    daemon.reboot_without_state()
     export = daemon.attach("volume", preempt=True)
     with expect_defect():
         assert export["nbd_export"] == "volume"

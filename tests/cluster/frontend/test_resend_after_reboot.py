@@ -1,8 +1,6 @@
 """A client behind a relay can outlive a reboot of the daemon's host."""
 
 import contextlib
-import shutil
-from pathlib import Path
 
 import nbd
 import pytest
@@ -13,12 +11,6 @@ from harness.releases import supported_releases
 from pipelined_nbd_support import NEW_BLOCK, OLD_BLOCK, PipelinedNbdClient
 from resend_support import read_and_overwrite, start_proxy
 from upgrade_support import install_binary, upgrade_daemon
-
-
-def replace_saved_boot_id(daemon):
-    boot_id = Path("/proc/sys/kernel/random/boot_id").read_bytes().strip()
-    for path in daemon.cluster.work_directory.glob("*/*.state"):
-        path.write_bytes(path.read_bytes().replace(boot_id, b"0" * len(boot_id)))
 
 
 @pytest.mark.parametrize("state_medium", ["disk", "tmpfs"])
@@ -38,14 +30,12 @@ def test_relayed_resend_after_a_power_loss_replaces_no_write(cluster, state_medi
 
     daemon.process.kill()
     relay.kill()
-    replace_saved_boot_id(daemon)
+    daemon.change_boot_id()
     if state_medium == "disk":
         records_path.write_bytes(durable_records)  # The daemon does not sync this file.
         daemon.start()
     else:
-        shutil.rmtree(daemon.state_directory)
-        daemon.socket_path.unlink()
-        daemon.start()
+        daemon.start_without_state()
         daemon.attach("volume", frontend="nbd")
     start_proxy(cluster, *relay_addresses)
     with contextlib.suppress(nbd.Error):
@@ -66,7 +56,7 @@ def test_client_of_a_relay_reaches_no_writable_export(cluster, peer_policy, stop
         assert daemon.process.terminate() == 0
     else:
         daemon.process.kill()
-    replace_saved_boot_id(daemon)
+    daemon.change_boot_id()
     if removes_socket:
         daemon.socket_path.unlink()
     daemon.start()
@@ -79,13 +69,6 @@ def test_client_of_a_relay_reaches_no_writable_export(cluster, peer_policy, stop
     assert (export["nbd_export"] == "volume") == (resumes or (peer_policy == "direct" and removes_socket))
 
 
-def reboot_without_state(daemon):
-    replace_saved_boot_id(daemon)
-    shutil.rmtree(daemon.state_directory)
-    daemon.socket_path.unlink(missing_ok=True)
-    daemon.start()
-
-
 @pytest.mark.parametrize("peer_policy, disconnects", [("direct", False), ("relay", True), ("relay", False)])
 def test_only_an_interrupted_relay_restricts_a_name_through_reboots(cluster, peer_policy, disconnects):
     daemon = Daemon(cluster, extra_arguments=["--nbd-peers", peer_policy])
@@ -95,11 +78,11 @@ def test_only_an_interrupted_relay_restricts_a_name_through_reboots(cluster, pee
         handle.shutdown()
     for _ in range(2):
         assert daemon.process.terminate() == 0
-        reboot_without_state(daemon)
+        daemon.reboot_without_state()
         assert (daemon.attach("volume")["nbd_export"] == "volume") == (peer_policy == "direct" or disconnects)
     assert daemon.process.terminate() == 0
     daemon.extra_arguments = ["--forget-nbd-clients"]
-    reboot_without_state(daemon)
+    daemon.reboot_without_state()
     assert daemon.attach("volume")["nbd_export"] == "volume"
     assert list(cluster.work_directory.glob("persistent/*")) == []
 
@@ -111,7 +94,7 @@ def test_reader_behind_a_relay_reaches_no_other_volume_after_a_power_loss(cluste
     handle = connect_nbd(daemon.get_uri(export_name))
     daemon.process.kill()
     del handle
-    reboot_without_state(daemon)
+    daemon.reboot_without_state()
     cluster.run("volume", "fence", "volume", node=daemon.node)
     cluster.run("volume", "rename", "volume", "old")
     daemon.attach(cluster.create_volume("volume"), mode="read-only")
@@ -136,5 +119,5 @@ def test_upgraded_export_loses_its_name_at_a_power_loss_only_with_a_relay(
     if not has_relay:
         wait_until(lambda: not list(cluster.work_directory.glob("persistent/*")), "the classification")
     daemon.process.kill()
-    reboot_without_state(daemon)
+    daemon.reboot_without_state()
     assert (daemon.attach("volume", preempt=True)["nbd_export"] != "volume") == has_relay

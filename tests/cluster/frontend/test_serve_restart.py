@@ -8,7 +8,6 @@ import nbd
 import pytest
 
 from frontend_support import connect_nbd
-from harness.known_issue import expect_defect, known_issue
 from harness.machine import TWINBLOCK, wait_until
 
 BLOCK = b"x" * 4096
@@ -206,7 +205,6 @@ def test_export_resumes_under_its_name_after_a_supervisor_has_removed_the_socket
     assert start_server(cluster, socket_path, "--nvme-tcp", "0")[1] == endpoints
 
 
-@known_issue("without its state directory, a daemon cannot know the clients of its predecessor")
 def test_name_of_a_fenced_export_stays_unused_after_the_removal_of_the_state(cluster, socket_path):
     cluster.create_volume("volume")
     server, (uri,) = start_server(cluster, socket_path, "--node", "fenced")
@@ -217,8 +215,7 @@ def test_name_of_a_fenced_export_stays_unused_after_the_removal_of_the_state(clu
     socket_path.unlink()
     shutil.rmtree(socket_path.with_name("nbd.sock.state"))
     _, (new_uri,) = start_server(cluster, socket_path, "--node", "fenced")
-    with expect_defect():
-        assert new_uri != uri
+    assert new_uri != uri
 
 
 @pytest.mark.parametrize("has_state_directory", [True, False])

@@ -1,0 +1,108 @@
+#include "frontend/daemon/restriction_backup.h"
+
+#include <spdlog/spdlog.h>
+
+namespace twinblock {
+namespace {
+
+constexpr Duration kRetryDelay = 1s;
+
+}  // namespace
+
+RestrictionBackup::RestrictionBackup(Environment& environment, DaemonPlatform& platform, ClientNode& node,
+                                     const std::string& nbd_socket_path, bool discards_stored_record,
+                                     AdoptCallback adopt)
+    : environment_(environment),
+      platform_(platform),
+      node_(node),
+      key_(compute_socket_checksum(nbd_socket_path)),
+      discards_stored_record_(discards_stored_record),
+      adopt_(std::move(adopt)) {}
+
+void RestrictionBackup::update_state(const pb::DaemonState& state) {
+  content_ = {state.state_id(), list_crash_restrictions(state, ClientScope::kAll)};
+  for (const pb::ExportRecord& record : state.exports()) {
+    if (!record.nbd_export_name().empty()) content_.attachment_ids.push_back(record.attachment_id());
+  }
+  is_required_ |= !content_.restrictions.empty();
+  start_updates();
+}
+
+void RestrictionBackup::start_updates() {
+  if (is_required_ && !has_stored_record() && updates_.is_empty()) updates_.spawn(run_updates());
+}
+
+Task<Status> RestrictionBackup::synchronize(Duration timeout) {
+  const TimePoint deadline = environment_.get_time() + timeout;
+  is_required_ = true;
+  start_updates();
+  for (const uint64_t store_count = started_store_count_;
+       !is_current() && last_successful_store_ <= store_count; co_await completions_.wait(deadline)) {
+    if (environment_.get_time() >= deadline) {
+      co_return make_error(ErrorCode::kTimeout, "no manager has stored the names of the NBD exports: {}",
+                           last_status_.is_ok() ? Status(ErrorCode::kTimeout) : last_status_);
+    }
+  }
+  co_return {};
+}
+
+Task<> RestrictionBackup::run_updates() {
+  co_await sleep_for(environment_, 0s);  // Concurrent changes share one request.
+  while (!has_stored_record() && !is_used_by_other_daemon_) {
+    last_status_ = co_await (is_loaded_ ? store_record() : load_record());
+    is_unsupported_ = last_status_.get_code() == ErrorCode::kUnsupportedVersion;
+    completions_.notify_all();
+    if (!last_status_.is_ok()) co_await sleep_for(environment_, kRetryDelay);
+  }
+}
+
+Task<Status> RestrictionBackup::load_record() {
+  pb::NodeRecordRequest request;
+  request.set_key(key_);
+  const auto reply = co_await node_.access_node_record(std::move(request), kCallTimeout);
+  if (!reply.is_ok()) co_return reply.get_status();
+  if (reply->has_running_writer()) {
+    spdlog::warn("another daemon has this node name and NBD socket path; do not delete the state directory");
+    is_used_by_other_daemon_ = true;
+    co_return {};
+  }
+  pb::DaemonState state;
+  if (!state.ParseFromString(reply->value()))
+    co_return {ErrorCode::kDataLoss, "the manager's record of the NBD export names is damaged"};
+  if (reply->value().empty()) {
+    stored_content_ = {content_.state_id};
+  } else if (state.state_id() != content_.state_id && !discards_stored_record_) {
+    if (platform_.is_from_earlier_boot(state)) remove_local_restrictions(state);
+    if (!state.nbd_name_restrictions().empty()) {
+      spdlog::warn(
+          "the state of an earlier daemon at this NBD socket is missing, so the exports that its clients "
+          "could reach get new names. To keep the names, stop those clients and pass --forget-nbd-clients");
+    }
+    TWINBLOCK_CO_RETURN_IF_ERROR(adopt_(state));
+  }
+  is_loaded_ = true;
+  co_return {};
+}
+
+Task<Status> RestrictionBackup::store_record() {
+  const Content content = content_;
+  pb::NodeRecordRequest request;
+  request.set_key(key_);
+  pb::NodeRecord& record = *request.mutable_replacement();
+  if (!content.restrictions.empty()) {
+    pb::DaemonState state = encode_restrictions(content.restrictions);
+    state.set_boot_id(platform_.get_boot_id());
+    state.set_state_id(content.state_id);
+    record.set_value(state.SerializeAsString());
+    record.mutable_attachment_ids()->Assign(content.attachment_ids.begin(), content.attachment_ids.end());
+  }
+  stored_content_.reset();
+  ++started_store_count_;
+  const auto reply = co_await node_.access_node_record(std::move(request), kCallTimeout);
+  if (!reply.is_ok()) co_return reply.get_status();
+  stored_content_ = content;
+  last_successful_store_ = started_store_count_;
+  co_return {};
+}
+
+}  // namespace twinblock

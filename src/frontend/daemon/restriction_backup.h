@@ -1,0 +1,67 @@
+// F3: a supervisor or a reboot can delete all files of a daemon while its NBD clients try to reconnect. So the
+// manager keeps, for each node name and socket path, the restrictions of NBD names that a crash would leave.
+// A daemon adopts them if they are not from its own state.
+#pragma once
+
+#include "client/control/client_node.h"
+#include "frontend/daemon/daemon_platform.h"
+#include "frontend/daemon/remote_restrictions.h"
+#include "io/task_scope.h"
+
+namespace twinblock {
+
+class RestrictionBackup {
+ public:
+  static constexpr Duration kCallTimeout = 30s;
+
+  // It must merge the restrictions of its argument into the daemon's state, and save that.
+  using AdoptCallback = std::function<Status(const pb::DaemonState&)>;
+
+  // With `discards_stored_record`, it adopts nothing.
+  RestrictionBackup(Environment& environment, DaemonPlatform& platform, ClientNode& node,
+                    const std::string& nbd_socket_path, bool discards_stored_record, AdoptCallback adopt);
+
+  // Call it with each saved state. The manager is updated in the background.
+  void update_state(const pb::DaemonState& state);
+  // Whether the manager has the last state, or can keep none.
+  bool is_current() const { return !is_required_ || is_unavailable() || has_stored_record(); }
+  // Precondition: update_state() was called.
+  // Completes once the stored restrictions are adopted, and the manager has that state or a later one.
+  Task<Status> synchronize(Duration timeout);
+
+ private:
+  struct Content {
+    uint64_t state_id = 0;
+    RestrictionTable restrictions;
+    std::vector<uint64_t> attachment_ids;
+
+    bool operator==(const Content&) const = default;
+  };
+
+  bool is_unavailable() const { return is_unsupported_ || is_used_by_other_daemon_; }
+  bool has_stored_record() const { return is_loaded_ && stored_content_ == content_; }
+  void start_updates();
+  Task<> run_updates();
+  Task<Status> load_record();
+  Task<Status> store_record();
+
+  Environment& environment_;
+  DaemonPlatform& platform_;
+  ClientNode& node_;
+  uint64_t key_;
+  bool discards_stored_record_;
+  AdoptCallback adopt_;
+  Content content_;
+  std::optional<Content> stored_content_;
+  uint64_t started_store_count_ = 0;
+  uint64_t last_successful_store_ = 0;
+  bool is_required_ = discards_stored_record_;  // A daemon without NBD exports sends no request.
+  bool is_loaded_ = false;
+  bool is_unsupported_ = false;
+  bool is_used_by_other_daemon_ = false;  // As in two containers.
+  Status last_status_;
+  WaitQueue completions_{environment_};
+  TaskScope updates_{environment_};
+};
+
+}  // namespace twinblock

@@ -1,0 +1,75 @@
+#include "manager/volumes/node_records.h"
+
+#include <spdlog/spdlog.h>
+
+#include <ranges>
+
+#include "io/metadata_store.h"
+
+namespace twinblock::manager {
+namespace {
+
+constexpr size_t kMaxRecordBytes = kMaxMetadataValueBytes - 4096;
+constexpr Duration kContactPollInterval = 100ms;
+
+// The session of a process that has lost its power or network stays for a while, so only a later message
+// counts.
+Task<bool> has_running_writer(ClusterState& state, SessionId reader_id, pb::NodeRecord record) {
+  const TimePoint start_time = state.get_time();
+  for (;; co_await sleep_for(state.environment, kContactPollInterval)) {
+    bool has_session = false;
+    for (const uint64_t id : record.attachment_ids()) {
+      const Attachment* attachment = state.find_attachment(id);
+      if (attachment == nullptr || attachment->node == nullptr || attachment->node->id == reader_id) continue;
+      if (attachment->node->last_contact_time > start_time) co_return true;
+      has_session = true;
+    }
+    if (!has_session || state.get_time() - start_time >= kNodeSilenceThreshold) co_return false;
+  }
+}
+
+void limit_record_count(ClusterState& state, const std::string& prefix) {
+  auto records = std::ranges::subrange(state.node_records.lower_bound(prefix),
+                                       state.node_records.lower_bound(prefix + '~')) |
+                 std::views::values;
+  if (std::cmp_less(std::ranges::distance(records), kMaxRecordCountPerNode)) return;
+  const auto get_revision = [](const NodeRecord& record) { return record.stored->revision(); };
+  pb::NodeRecord removal;
+  removal.set_path((*std::ranges::min_element(records, {}, get_revision)).stored->path());
+  spdlog::warn("removing the node record {}: its node has {} of them", removal.path(), kMaxRecordCountPerNode);
+  state.set_node_record(std::move(removal));
+}
+
+}  // namespace
+
+Task<Result<pb::ControlMessage>> access_node_record(ClusterState& state, SessionId session_id,
+                                                    pb::NodeRecordRequest request) {
+  const auto node = state.nodes.find(session_id);
+  if (node == state.nodes.end())
+    co_return Status(ErrorCode::kNotLeader, "the node has not registered with this leader");
+  const std::string prefix = node->second.name + '/';
+  const std::string path = fmt::format("{}{:016x}", prefix, request.key());
+  const auto entry = state.node_records.find(path);
+  const bool exists = entry != state.node_records.end();
+  pb::ControlMessage message;
+  pb::NodeRecordReply& reply = *message.mutable_node_record_reply();
+  if (!request.has_replacement()) {
+    if (!exists) co_return message;
+    reply.set_value(entry->second.stored->value());
+    reply.set_has_running_writer(co_await has_running_writer(state, session_id, *entry->second.stored));
+    co_return message;
+  }
+  pb::NodeRecord& record = *request.mutable_replacement();
+  if (const size_t size_bytes = record.ByteSizeLong(); size_bytes > kMaxRecordBytes) {
+    co_return make_error(ErrorCode::kInvalidArgument, "the node record has {} bytes, and the limit is {}",
+                         size_bytes, kMaxRecordBytes);
+  }
+  if (!exists && record.value().empty()) co_return message;
+  if (!exists) limit_record_count(state, prefix);
+  record.set_path(path);
+  record.set_revision(state.cluster->revision());
+  state.set_node_record(std::move(record));
+  co_return message;
+}
+
+}  // namespace twinblock::manager

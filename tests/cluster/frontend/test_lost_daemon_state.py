@@ -1,0 +1,89 @@
+"""The manager keeps the restrictions of NBD export names for a daemon that loses all its files (rule F3)."""
+
+import select
+
+import nbd
+import pytest
+
+from frontend_support import Daemon, connect_nbd
+from harness.machine import TWINBLOCK, wait_until
+from pipelined_nbd_support import OLD_BLOCK, PipelinedNbdClient
+
+
+def start_daemon(cluster, peer_policy="direct"):
+    # A file in its place makes the persistent directory unusable, also for root.
+    (cluster.work_directory / "persistent").touch()
+    daemon = Daemon(cluster, extra_arguments=["--nbd-peers", peer_policy])
+    daemon.attach(cluster.create_volume("volume"))
+    return daemon
+
+
+def crash_with_client(daemon, export_name="volume"):
+    client = PipelinedNbdClient(daemon.socket_path, export_name)
+    assert client.write_bytes(OLD_BLOCK) == 0
+    daemon.process.kill()
+
+
+def has_own_name(daemon):
+    return daemon.attach("volume", preempt=True)["nbd_export"] == "volume"
+
+
+def test_restriction_outlasts_two_losses_and_the_leader_until_the_clients_are_forgotten(cluster):
+    daemon = start_daemon(cluster)
+    crash_with_client(daemon)
+    cluster.kill(cluster.get_leader())
+    for _ in range(2):
+        daemon.start_without_state()
+        assert not has_own_name(daemon)
+        assert daemon.process.terminate() == 0
+    for arguments in (["--forget-nbd-clients"], []):
+        daemon.extra_arguments = arguments
+        daemon.start_without_state()
+        assert has_own_name(daemon)
+        assert daemon.process.terminate() == 0
+
+
+@pytest.mark.parametrize("peer_policy", ["direct", "relay"])
+def test_only_a_relay_restricts_a_name_through_a_reboot_without_a_disk(cluster, peer_policy):
+    daemon = start_daemon(cluster, peer_policy)
+    crash_with_client(daemon)
+    daemon.reboot_without_state()
+    assert has_own_name(daemon) == (peer_policy == "direct")
+
+
+def test_first_relayed_write_without_a_disk_waits_for_a_manager(cluster):
+    daemon = start_daemon(cluster, "relay")
+    manager_ids = cluster.list_process_ids("manager")
+    cluster.pause(*manager_ids)
+    client = PipelinedNbdClient(daemon.socket_path)
+    client.send_write(OLD_BLOCK)
+    is_answered = bool(select.select([client.socket], [], [], 0.3)[0])
+    cluster.resume(*manager_ids)
+    assert not is_answered
+    assert client.receive_reply()[0] == 0
+
+
+@pytest.mark.parametrize("export_name", ["volume", ""])
+def test_client_reaches_no_other_volume_after_the_loss_of_the_state(cluster, export_name):
+    daemon = start_daemon(cluster)
+    crash_with_client(daemon, export_name)
+    cluster.run("volume", "fence", "volume", node=daemon.node)
+    cluster.run("volume", "rename", "volume", "old")
+    daemon.start_without_state()
+    daemon.attach(cluster.create_volume("volume"))
+    with pytest.raises(nbd.Error):
+        connect_nbd(daemon.get_uri(export_name))
+
+
+def test_running_daemon_with_the_same_node_name_and_socket_path_restricts_no_name(cluster):
+    """As in two containers."""
+    cluster.create_volume("volume")
+    directory = cluster.work_directory / "private"
+    directory.mkdir()
+    script = 'mount -t tmpfs tmpfs "$0" && exec "$@"'
+    command = [TWINBLOCK, "serve", "volume", "--mode", "shared", "--node", "node", "--nbd", directory / "nbd"]
+    outputs = []
+    for _ in range(2):
+        server = cluster.spawn("serve", ["unshare", "--mount", "sh", "-c", script, directory, *command])
+        outputs.append(wait_until(server.stdout_path.read_text, "the endpoints"))
+    assert outputs[0] == outputs[1]
