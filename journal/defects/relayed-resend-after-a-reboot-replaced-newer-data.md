@@ -17,7 +17,7 @@ its relayed exports. It reads that file only after a change of the boot id, so t
 **Rejected.** Moving the whole state to a disk: the mapped write records would be written back continuously. A record in the manager would also serve a diskless node, but needs
 an entry for each node and volume, which a detach with an interrupted client must set too.
 
-**Not fixed.** A machine without a writable persistent directory. The daemon warns there; refusing its relays would fail plain use.
+A machine without a writable persistent directory got [that record](lost-state-directory-let-an-old-client-write.md) later.
 
 **Cost.** Two synced saves for each export with a relay. After a power loss, that export needs a new attach, and gets a new name. The name stays restricted through reboots
 until `--forget-nbd-clients`.

@@ -12,7 +12,7 @@ process opens after them.
 **Rejected.** A pause at 512 unread replies deadlocks a client that sends everything before it reads. Applying the records to other processes would fail their discards
 beside any paused client.
 
-**Not fixed.**
+**Left for later fixes,** of [the relay](resend-from-behind-a-buffering-relay-replaced-newer-data.md) and [the expiry](write-record-expired-behind-nbdkit.md):
 
 - A relay that reads more than 512 replies for a client with a deeper queue. The daemon cannot see that buffer.
 - The expiry. A record that an equal write has matched ends after 10 minutes, so QEMU behind nbdkit can resend after a longer pause. Keeping the record until the detach
@@ -22,5 +22,4 @@ beside any paused client.
 **Cost.** A system call for about every 512 replies of a busy connection. A client that leaves over a million write replies unread, and closes, fails the export.
 
 **Tests.** In `tests/cluster/frontend/test_open_connections.py`: `test_resend_of_a_write_before_many_unread_replies_fails` and
-`test_resend_beside_the_open_connection_of_its_original_fails_until_that_reply_is_read`. `KnownIssueOfRecordExpiry` in `tests/unit/frontend/resend_test.cpp` is the
-expected failure.
+`test_resend_beside_the_open_connection_of_its_original_fails_until_that_reply_is_read`.

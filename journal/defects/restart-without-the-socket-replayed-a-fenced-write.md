@@ -12,11 +12,9 @@ other volumes, it drops the old exports and keeps their restrictions. A missing 
 
 **Rejected.** A new export name whenever the file is missing: under such a supervisor QEMU could not reconnect after any crash.
 
-**Not fixed.** A supervisor that also deletes the state directory, as `RuntimeDirectory=` does. The node then has no record. The manager could keep one, of each node's
-attachments that ended without a detach in this boot; that was not built.
+A supervisor that also deletes the state directory needed [a record in the manager](lost-state-directory-let-an-old-client-write.md).
 
 **Cost.** A script that removed the socket to free a name, or to restart a shared export after a crash, needs the flag.
 
-**Tests.** In `tests/cluster/frontend/test_serve_restart.py`: `test_restart_is_refused_if_a_client_could_replay_old_writes`,
-`test_export_resumes_under_its_name_after_a_supervisor_has_removed_the_socket`, and the expected failure
-`test_name_of_a_fenced_export_stays_unused_after_the_removal_of_the_state`.
+**Tests.** In `tests/cluster/frontend/test_serve_restart.py`: `test_restart_is_refused_if_a_client_could_replay_old_writes` and
+`test_export_resumes_under_its_name_after_a_supervisor_has_removed_the_socket`.

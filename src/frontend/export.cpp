@@ -80,6 +80,20 @@ void Export::stop_io(std::string_view cause) {
   if (is_rule_enabled(ProtocolRule::kF4AbortOnFailure)) attachment_->abort_io();
 }
 
+void Export::record_writer(uint32_t client_id) {
+  has_unchecked_writer_change_ |= std::exchange(last_writer_id_, client_id).value_or(client_id) != client_id;
+}
+
+uint64_t Export::request_clock_query() {
+  const std::optional<Status> status = clock_query_.get_status(clock_query_number_);
+  if (std::exchange(has_unchecked_writer_change_, false) || (status && !status->is_ok())) {
+    clock_query_number_ = clock_query_.request_state();
+  } else if (status) {
+    return 0;
+  }
+  return clock_query_number_;
+}
+
 const Status& Export::admit_request() {
   if (has_failed_) attachment_->record_refused_request(status_);
   return status_;
@@ -103,8 +117,11 @@ Status Export::check_range(uint64_t offset_bytes, uint64_t size_bytes) const {
 
 Task<Status> Export::flush() { return status_.is_ok() ? attachment_->flush() : complete_with(status_); }
 
-Task<Result<pb::Reservation>> Export::change_reservation(pb::ReservationRequest request) {
+Task<Result<pb::Reservation>> Export::change_reservation(pb::ReservationRequest request,
+                                                         ReservationApproval approve) {
   if (!status_.is_ok()) co_return status_;
+  if (approve)
+    co_return co_await attachment_->change_approved_reservation(std::move(request), std::move(approve));
   co_return co_await attachment_->change_reservation(std::move(request));
 }
 

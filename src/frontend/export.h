@@ -89,7 +89,12 @@ class Export {
   Status check_range(uint64_t offset_bytes, uint64_t size_bytes) const;
 
   Task<Status> flush();
-  Task<Result<pb::Reservation>> change_reservation(pb::ReservationRequest request);
+  // Without `approve`, nothing limits how late the command can start.
+  Task<Result<pb::Reservation>> change_reservation(pb::ReservationRequest request,
+                                                   ReservationApproval approve = {});
+  // As in Attachment.
+  void probe_next_group() { attachment_->probe_next_group(); }
+  Task<> probe_all_groups() { return attachment_->probe_all_groups(); }
   // Asks the manager for the volume's state. All calls in one manager outage share `timeout`, so that a
   // client with a short request timeout does not resend indefinitely.
   Task<Status> refresh_volume_state(Duration timeout);
@@ -107,6 +112,10 @@ class Export {
   static constexpr size_t kMaxComparedBlockCount = 1024;
 
   void handle_attachment_change();
+  void record_writer(uint32_t client_id);
+  // Returns a query of the targets that follows the last change of the writing client, or 0 if none is
+  // needed.
+  uint64_t request_clock_query();
   void stop_io(std::string_view cause);
   // Returns get_status() for a request that has not started, and reports it if the export has failed.
   const Status& admit_request();
@@ -135,6 +144,10 @@ class Export {
   uint64_t successful_write_count_ = 0;
   size_t buffered_bytes_ = 0;
   VolumeStateQuery state_query_{environment_, *attachment_};
+  VolumeStateQuery clock_query_{environment_, *attachment_, VolumeStateQuery::Source::kTargets};
+  std::optional<uint32_t> last_writer_id_;    // The client id of the last write that has started.
+  bool has_unchecked_writer_change_ = false;  // Since the last request of clock_query_.
+  uint64_t clock_query_number_ = 0;
   IntrusiveList<AutoUnlinkHook> sessions_;
   uint64_t opened_session_count_ = 0;  // Includes the ended ones. Those of the previous process count as one.
 };

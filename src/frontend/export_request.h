@@ -46,6 +46,8 @@ class ExportRequest final : private WriteGuard {
   // Writes zeros as data, kZeroChunkBytes at a time.
   Task<Status> write_allocated_zeroes(uint64_t offset_bytes, uint64_t size_bytes);
   Task<Status> compare_and_write(uint64_t offset_bytes, ByteSpan expected, ByteSpan data);
+  // F4: it starts at most kReservationLifetime after its client was last seen to wait for it.
+  Task<Result<pb::Reservation>> change_reservation(pb::ReservationRequest request);
 
  private:
   using Write = ExportWrite;
@@ -54,6 +56,7 @@ class ExportRequest final : private WriteGuard {
 
   bool is_approval_ready(uint64_t& ticket) override;
   bool approve_transmission() override;
+  Task<Status> approve_reservation_change();
   Status check_write(const ByteRange& range) const;
   Status admit_write(const Write& write);
   Task<Status> execute_write(Write write);

@@ -5,13 +5,17 @@
 
 namespace twinblock {
 
-// Asks the manager for the volume state of an attachment. Each query costs a metadata commit, so one runs at
-// a time, and its answer serves all calls that preceded it.
+// Asks for the state of an attachment. A query of the manager costs a metadata commit, so one runs at a time,
+// and its answer serves all calls that preceded it.
 class VolumeStateQuery {
  public:
-  VolumeStateQuery(Environment& environment, Attachment& attachment)
+  // Only the manager has the volume state. The targets report a fence, and their clocks.
+  enum class Source : uint8_t { kManager, kTargets };
+
+  VolumeStateQuery(Environment& environment, Attachment& attachment, Source source = Source::kManager)
       : environment_(environment),
         attachment_(attachment),
+        source_(source),
         completions_(environment),
         queries_(environment) {}
 
@@ -32,6 +36,7 @@ class VolumeStateQuery {
 
   Environment& environment_;
   Attachment& attachment_;
+  Source source_;
   uint64_t completed_count_ = 0;
   uint64_t required_count_ = 0;
   TimePoint start_time_;

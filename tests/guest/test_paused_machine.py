@@ -4,7 +4,6 @@ import time
 
 import pytest
 
-from harness.known_issue import expect_defect, known_issue
 from nvme_queue_support import HOST_NQN, NvmeQueue, connect_queues, serve_nvme
 
 OLD_BLOCK, NEW_BLOCK = b"o" * 4096, b"n" * 4096
@@ -22,7 +21,6 @@ def run_monitor_command(node, command):
 
 
 @pytest.mark.extended
-@known_issue("the expiry of an NVMe controller depends on the daemon's own clock")
 def test_expired_controller_starts_no_write_after_a_pause_of_the_machine(cluster, node):
     cluster.create_volume("volume", "16M", fence_timeout="5m")
     _other_admin_queue, other_queue = connect_queues(serve_nvme(cluster, node="other", mode="shared"))
@@ -52,5 +50,4 @@ def test_expired_controller_starts_no_write_after_a_pause_of_the_machine(cluster
         run_monitor_command(node, "cont")
         time.sleep(8)
     result = other_queue.read(0, 4096)
-    with expect_defect():
-        assert result == ("ok", NEW_BLOCK)
+    assert result == ("ok", NEW_BLOCK)

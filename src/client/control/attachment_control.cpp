@@ -318,7 +318,8 @@ Task<Status> AttachmentControl::check_attachment() {
   co_return co_await channel->second->probe_replicas(io, get_volume_id());
 }
 
-Task<Result<pb::Reservation>> AttachmentControl::change_reservation(pb::ReservationRequest request) {
+Task<Result<pb::Reservation>> AttachmentControl::change_reservation(pb::ReservationRequest request,
+                                                                    ReservationApproval approve) {
   const TimePoint deadline = environment_.get_time() + std::min(attach_timeout_, kMaxManagerCallTimeout);
   const Semaphore::Permit permit = co_await reservation_permits_.acquire(1, deadline);
   if (!permit) co_return Status(ErrorCode::kTimeout, "the reservation command timed out behind earlier ones");
@@ -329,7 +330,17 @@ Task<Result<pb::Reservation>> AttachmentControl::change_reservation(pb::Reservat
   request.set_idempotency_key(environment_.get_random()());
   pb::ControlMessage message;
   *message.mutable_reservation_request() = std::move(request);
-  const auto reply = co_await node_.call_manager(std::move(message), deadline - environment_.get_time());
+  // F4: the first transmission has an expired deadline, and so only obtains the leader's time.
+  if (approve) message.mutable_reservation_deadline();
+  Result<pb::ControlMessage> reply = ErrorCode::kTimeout;
+  do {
+    if (reply.is_ok()) {
+      pb::LeaderTime& time = *message.mutable_reservation_deadline() = reply->leader_time();
+      time.set_time_ns(time.time_ns() + kReservationLifetime / 1ns);
+    }
+    if (approve) TWINBLOCK_CO_RETURN_IF_ERROR(co_await approve());
+    reply = co_await node_.call_manager(message, deadline - environment_.get_time());
+  } while (reply.is_ok() && reply->has_leader_time());
   if (!reply.is_ok()) co_return reply.get_status();
   if (reply->has_reservation_reply()) update_state(reply->reservation_reply());
   if (has_unconfirmed_access_) co_await sleep_for(environment_, 0s);  // The change callback runs first.

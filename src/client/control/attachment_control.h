@@ -58,10 +58,12 @@ class AttachmentControl {
     const TimePoint now = environment.get_time();
     return now - io_state_.clock.get_total_pause() - io_state_.clock.get_unobserved_pause(now);
   }
+  Duration get_hidden_pause() const { return io_state_.clock.get_hidden_pauses().get_total_pause(); }
   Task<> wait_for_group(GroupId group_id);
   Task<Status> flush();
   Task<Status> check_attachment();
-  Task<Result<pb::Reservation>> change_reservation(pb::ReservationRequest request);
+  Task<Result<pb::Reservation>> change_reservation(pb::ReservationRequest request,
+                                                   ReservationApproval approve);
   void begin_detach() { is_detaching_ = true; }
   Task<Status> detach();
 

@@ -64,6 +64,9 @@ class Node final : public MultiQueueNode,
     manager_message_count_ += 2;
     return manager_.call_admin(std::move(request), environment_.get_time() + timeout);
   }
+  HiddenPauseMeter* find_hidden_pause_meter() override {
+    return post_ ? nullptr : &clock_.get_hidden_pauses();
+  }
   const IoMetrics& get_read_metrics() const override { return read_metrics_; }
   const IoMetrics& get_write_metrics() const override { return write_metrics_; }
   ClientStatistics get_statistics() const override {

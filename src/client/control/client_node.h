@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/metrics_sink.h"
+#include "client/control/hidden_pause_meter.h"
 #include "client/io/attachment.h"
 #include "client/io/io_metrics.h"
 #include "io/environment.h"
@@ -63,6 +64,8 @@ class ClientNode {
   }
   // Needs the credential of an administrator.
   virtual Task<Result<pb::AdminReply>> call_admin(pb::AdminRequest request, Duration timeout) = 0;
+  // Null for a node with queues.
+  virtual HiddenPauseMeter* find_hidden_pause_meter() { return nullptr; }
   virtual const IoMetrics& get_read_metrics() const = 0;
   virtual const IoMetrics& get_write_metrics() const = 0;
   virtual std::vector<pb::SlowRequest> list_slow_requests() const = 0;

@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "client/control/hidden_pause_meter.h"
 #include "io/environment.h"
 
 namespace twinblock {
@@ -21,6 +22,7 @@ class PauseClock final : private Runnable {
 
   Environment& get_environment() const { return environment_; }
   Duration get_total_pause() const { return total_pause_; }
+  HiddenPauseMeter& get_hidden_pauses() { return hidden_pauses_; }
   // A pause that has just ended, and is not in that total yet. A lower bound, so that no timeout is late.
   Duration get_unobserved_pause(TimePoint now) const {
     const Duration gap = now - last_tick_time_;
@@ -58,6 +60,7 @@ class PauseClock final : private Runnable {
   std::function<void()> on_tick_;
   std::function<void(Duration)> on_pause_;
   Timer timer_{*this};
+  HiddenPauseMeter hidden_pauses_;
 };
 
 }  // namespace twinblock

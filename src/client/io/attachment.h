@@ -17,6 +17,9 @@
 namespace twinblock {
 
 constexpr size_t kMaxIoSizeBytes = 32 << 20;
+constexpr Duration kReservationLifetime = 4s;
+
+using ReservationApproval = std::function<Task<Status>()>;
 
 // Offsets and sizes are multiples of 512 bytes. Each 4 KiB block of an IO is atomic and linearizable (G2).
 // Input bytes are copied before the first suspension (C2). IO fails with kInvalidArgument, kOutOfRange,
@@ -62,6 +65,11 @@ class Attachment {
   virtual size_t get_rate_limited_count() const { return 0; }
   // G5: the time of `environment`, less the pauses of this process.
   virtual TimePoint get_running_time(Environment& environment) const { return environment.get_time(); }
+  // F4: the total of this machine's pauses that only the clocks of the targets show. See HiddenPauseMeter.
+  virtual Duration get_hidden_pause() const { return {}; }
+  // Both update that total. The first asks another group on each call, and the second takes at most 1 s.
+  virtual void probe_next_group() {}
+  virtual Task<> probe_all_groups() { co_return; }
   // Completes once a group of the volume has answered a probe, or IO to it would fail at once.
   virtual Task<> wait_for_group(GroupId /*group_id*/) { co_return; }
 
@@ -98,6 +106,13 @@ class Attachment {
 
   // Fills in the ids and the idempotency key of `request`.
   virtual Task<Result<pb::Reservation>> change_reservation(pb::ReservationRequest request) = 0;
+  // The same for a caller that can abandon the command. It starts within kReservationLifetime of a call of
+  // `approve` that has succeeded, or never.
+  virtual Task<Result<pb::Reservation>> change_approved_reservation(pb::ReservationRequest request,
+                                                                    ReservationApproval approve) {
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await approve());
+    co_return co_await change_reservation(std::move(request));
+  }
   // Announces detach(). Until then the attachment stays at the manager even after abort_io(), and a
   // reservation report still succeeds unless someone has fenced it.
   virtual void begin_detach() {}

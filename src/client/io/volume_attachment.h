@@ -49,11 +49,22 @@ class VolumeAttachment final : public Attachment {
   TimePoint get_running_time(Environment& environment) const override {
     return control_.get_running_time(environment);
   }
+  Duration get_hidden_pause() const override { return control_.get_hidden_pause(); }
+  void probe_next_group() override {
+    if (!is_fenced()) control_.send_keepalive();
+  }
+  Task<> probe_all_groups() override {
+    if (!is_fenced()) co_await control_.contact_all_groups(kNoDeadline);
+  }
   Task<> wait_for_group(GroupId group_id) override { return control_.wait_for_group(group_id); }
   Task<Status> flush() override { return control_.flush(); }
   Task<Status> check_attachment() override { return control_.check_attachment(); }
   Task<Result<pb::Reservation>> change_reservation(pb::ReservationRequest request) override {
-    return control_.change_reservation(std::move(request));
+    return control_.change_reservation(std::move(request), {});
+  }
+  Task<Result<pb::Reservation>> change_approved_reservation(pb::ReservationRequest request,
+                                                            ReservationApproval approve) override {
+    return control_.change_reservation(std::move(request), std::move(approve));
   }
   void begin_detach() override { control_.begin_detach(); }
   Task<Status> detach() override { return control_.detach(); }

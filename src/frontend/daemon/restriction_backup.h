@@ -1,6 +1,6 @@
-// F3: a supervisor or a reboot can delete all files of a daemon while its NBD clients try to reconnect. So the
-// manager keeps, for each node name and socket path, the restrictions of NBD names that a crash would leave.
-// A daemon adopts them if they are not from its own state.
+// F3: a supervisor or a reboot can delete all files of a daemon while its NBD clients try to reconnect. So
+// the manager keeps, for each node name and socket path, the restrictions of NBD names that a crash would
+// leave. A daemon adopts them if they are not from its own state.
 #pragma once
 
 #include "client/control/client_node.h"

@@ -106,8 +106,7 @@ Task<CommandResult> execute_reservation_change(IoContext context, Command comman
   if (has_other_key) request.set_other_key(load_object<uint64_t>(data.subspan(sizeof(uint64_t))));
   request.set_ignore_current_key(ignores_current_key);
   request.set_host_id(std::string(context.host_id));
-  co_return to_status_code(
-      (co_await context.request.get_export().change_reservation(std::move(request))).get_status());
+  co_return to_status_code((co_await context.request.change_reservation(std::move(request))).get_status());
 }
 
 Task<CommandResult> execute_reservation_report(IoContext context, Command command) {

@@ -57,6 +57,7 @@ class ExportSession : public AutoUnlinkHook {
 
   Export& get_export() const { return *export_; }
   WriteRecord::Protocol get_protocol() const { return protocol_; }
+  uint32_t get_client_id() const { return client_id_; }
   uint32_t get_queue_depth() const { return queue_depth_; }
   Transport& get_transport() const { return transport_; }
   // Returns whether a reservation has aborted the node's writes since the last call. The caller must then

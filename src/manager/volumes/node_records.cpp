@@ -36,7 +36,8 @@ void limit_record_count(ClusterState& state, const std::string& prefix) {
   const auto get_revision = [](const NodeRecord& record) { return record.stored->revision(); };
   pb::NodeRecord removal;
   removal.set_path((*std::ranges::min_element(records, {}, get_revision)).stored->path());
-  spdlog::warn("removing the node record {}: its node has {} of them", removal.path(), kMaxRecordCountPerNode);
+  spdlog::warn("removing the node record {}: its node has {} of them", removal.path(),
+               kMaxRecordCountPerNode);
   state.set_node_record(std::move(removal));
 }
 

@@ -24,7 +24,8 @@ class NodeService {
   Task<Result<pb::ControlMessage>> attach_volume(SessionId session_id, pb::AttachRequest request,
                                                  TimePoint deadline);
   Task<Result<pb::ControlMessage>> detach_volume(SessionId session_id, pb::DetachRequest request);
-  Task<Result<pb::ControlMessage>> change_reservation(SessionId session_id, pb::ReservationRequest request);
+  Task<Result<pb::ControlMessage>> change_reservation(SessionId session_id, pb::ReservationRequest request,
+                                                      std::optional<pb::LeaderTime> start_deadline);
   Task<Result<pb::ControlMessage>> list_attachments(SessionId session_id, pb::AttachmentQuery query);
 
  private:
@@ -56,6 +57,7 @@ class NodeService {
   // The attachment that an earlier copy of `request` has created, or null.
   Attachment* find_attach_result(const Node& node, const pb::AttachRequest& request);
   pb::LeaderTime get_leader_time();
+  bool has_expired(const pb::LeaderTime& deadline);
   bool has_preemption_expired(const pb::AttachRequest& request);
   // Undecided while a conflicting attachment may be silent, unless `is_last_attempt`.
   Result<AttachAttempt> try_attach(SessionId session_id, const pb::AttachRequest& request,

@@ -32,6 +32,7 @@ def test_restriction_outlasts_two_losses_and_the_leader_until_the_clients_are_fo
     daemon = start_daemon(cluster)
     crash_with_client(daemon)
     cluster.kill(cluster.get_leader())
+    cluster.start()
     for _ in range(2):
         daemon.start_without_state()
         assert not has_own_name(daemon)

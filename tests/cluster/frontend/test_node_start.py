@@ -30,6 +30,7 @@ def test_daemon_is_ready_without_a_manager(cluster):
 def test_attach_waits_for_the_targets_to_release_the_previous_attachment(cluster):
     daemon = crash_after_write(cluster)
     cluster.kill(*cluster.list_process_ids("target"))
+    daemon.change_boot_id()
     for path in (daemon.state_directory / "exports.state", daemon.socket_path):  # As a reboot does.
         path.unlink()
     daemon.start()

@@ -1,0 +1,82 @@
+#include "client/control/hidden_pause_meter.h"
+
+#include <gtest/gtest.h>
+
+#include "protocol/data_message.h"
+
+namespace twinblock {
+namespace {
+
+constexpr Duration kTolerance = 50ms;
+
+class HiddenPauseMeterTest : public testing::Test {
+ protected:
+  HiddenPauseMeterTest() {
+    meter.enable({}, now);
+    for (const auto& [name, offset] : offsets) exchange_message(name);
+  }
+
+  uint32_t read_target_clock(const std::string& name) const {
+    return (now + offsets.at(name)).time_since_epoch() / kClockTickInterval;
+  }
+  void exchange_message(const std::string& name, Duration reply_delay = 1ms) {
+    const TimePoint send_time = now += 1ms;
+    const uint32_t clock_ticks = read_target_clock(name);
+    meter.record_reply(name, clock_ticks, send_time, now += reply_delay);
+  }
+  void pause_machine(Duration duration) {
+    for (auto& [name, offset] : offsets) offset += duration;
+  }
+  void expect_total_pause(Duration expected) const {
+    EXPECT_LE(meter.get_total_pause(), expected);
+    EXPECT_GE(meter.get_total_pause(), expected - kTolerance);
+  }
+
+  TimePoint now{1h};
+  HiddenPauseMeter::Offsets offsets{{"first", 5h}, {"second", -30min}};
+  HiddenPauseMeter meter;
+};
+
+TEST_F(HiddenPauseMeterTest, PauseThatSeveralTargetsShowCountsOnce) {
+  pause_machine(14s);
+  for (const char* name : {"first", "second", "first"}) exchange_message(name);
+  expect_total_pause(14s);
+}
+
+TEST_F(HiddenPauseMeterTest, ReplyFromBeforeThePauseDoesNotCountItAgain) {
+  const TimePoint send_time = now;
+  const uint32_t clock_ticks = read_target_clock("second");
+  pause_machine(14s);
+  exchange_message("first");
+  meter.record_reply("second", clock_ticks, send_time, now);
+  exchange_message("second");
+  expect_total_pause(14s);
+}
+
+TEST_F(HiddenPauseMeterTest, DelayDriftAndRebootAreNoPause) {
+  exchange_message("first", 20s);
+  exchange_message("first");
+  now += 24h;
+  offsets["first"] += 40s;
+  exchange_message("first");
+  offsets["first"] = -24h;
+  exchange_message("first");
+  expect_total_pause(0s);
+  pause_machine(5s);
+  exchange_message("first");
+  expect_total_pause(5s);
+}
+
+TEST_F(HiddenPauseMeterTest, NextProcessSeesAPauseDuringThePlannedRestart) {
+  pause_machine(3s);
+  exchange_message("first");
+  const HiddenPauseMeter::Offsets saved_offsets = meter.get_offsets(now);
+  pause_machine(14s);
+  meter = {};
+  meter.enable(saved_offsets, now);
+  exchange_message("second");
+  EXPECT_LE(std::chrono::abs(meter.get_total_pause() - 14s), kTolerance);
+}
+
+}  // namespace
+}  // namespace twinblock
