@@ -65,6 +65,31 @@ def test_stop_during_a_planned_restart_flushes_a_device_on_the_nbd_socket(image,
         assert content == CONTENT
 
 
+@known_issue("a stop cancels the start before it opens the NVMe listener, so the host cannot reconnect")
+def test_stop_during_the_start_after_a_crash_flushes_an_nvme_device(image, cluster, node):
+    node.start_daemon()
+    write_unsynced_file(node, node.attach_device("data", "nvme-tcp"))
+    cluster.pause("manager-1")  # The start waits up to 10 s for a manager.
+    node.run_script(
+        f"""
+        get_pid() {{ systemctl show --value --property MainPID {NODE_UNIT}; }}
+        old_pid=$(get_pid)
+        kill -KILL $old_pid
+        until pid=$(get_pid); [ $pid != 0 ] && [ $pid != $old_pid ]; do sleep 0.1; done
+        # The daemon blocks SIGTERM before it creates its second thread.
+        until [ "$(ls /proc/$pid/task | wc -l)" -gt 1 ]; do sleep 0.1; done
+        kill -TERM $pid
+        echo $pid >daemon.pid
+        """
+    )
+    cluster.resume("manager-1")
+    node.run_script("while kill -0 $(cat daemon.pid); do sleep 0.1; done")
+    assert "detached volume data" in node.read_daemon_log()
+    content = read_file(copy_volume(cluster, "data"))
+    with expect_defect():
+        assert content == CONTENT
+
+
 @known_issue("prerm takes a failure of `twinblock daemon status` for a node without volumes")
 @pytest.mark.parametrize("cause", ["crash", "state-directory"])
 def test_removal_is_refused_if_the_daemon_does_not_answer(image, cluster, node, cause):
