@@ -1,6 +1,7 @@
 // The part of a BlockStore that reads, writes, settles and deletes blocks.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <vector>
 
@@ -45,6 +46,17 @@ class BlockIo {
   virtual bool try_start_write(SegmentId segment, RunSpan runs, ByteSpan data) = 0;
   // Completes when the writes that try_start_write() has started before this call are durable.
   virtual Task<Status> wait_for_started_writes() = 0;
+
+  // C7: holds the capacity that the kForeground write of `version` to `range` needs, until that write, its
+  // release, or for 3 s after the last call. Fails with kNoSpace if the write does not fit, and with
+  // kNotReady if it fits only in the space of other reservations or in the last `kept_block_count` free
+  // blocks.
+  virtual Task<Status> reserve_space(BlockRange range, Version version, uint64_t kept_block_count) = 0;
+  virtual void release_space(BlockRange range, Version version) = 0;
+  // A lower bound of the new blocks that fit beside the reservations, if no other file takes the space.
+  virtual uint64_t get_free_block_count() const = 0;
+  // Called, possibly within a store operation, when that count may have changed by an eighth or more.
+  virtual void set_free_space_callback(std::function<void()> callback) = 0;
 
   // R6: call before a background write. Waits, for at most 100 ms, while reclaim or file growth is so far
   // behind that the write could make foreground writes wait for log space.

@@ -19,6 +19,7 @@ struct SpaceRequest {
   uint64_t entry_count = 0;
   uint64_t data_block_count = 0;
   bool is_repair = false;
+  bool adds_blocks = false;  // It leaves the space of the reservations and of overwrites in a sparse file.
 };
 
 // Fails with kInvalidArgument if the drive is too small, or too small for the log.
@@ -33,7 +34,10 @@ class SpaceBudget {
   uint64_t get_capacity_block_count() const { return capacity_block_count_; }
   // Data, and the metadata and replaced versions in excess of their reserves. An upper bound.
   uint64_t get_used_block_count() const;
+  // Beside the reservations.
   bool has_capacity(uint64_t added_block_count, WriteClass write_class) const;
+  // See BlockIo.
+  uint64_t get_free_block_count(const StoreDrive& drive) const;
   // The same for the blocks of a lost map page, which may use the reserves of repairs and of versions.
   bool has_replacement_capacity(uint64_t added_block_count) const;
   // Whether the version lists may keep this many more blocks: in the unused capacity, or in their reserve.
@@ -82,12 +86,15 @@ class SpaceBudget {
   uint64_t reserved_slot_count = 0;
   // Slots that hold the map pages and the checkpoint, including freed ones that are not yet reusable.
   uint64_t metadata_slot_count = 0;
+  // C7: the new blocks of announced writes.
+  uint64_t reserved_block_count = 0;
 
  private:
   uint64_t get_metadata_bound(uint64_t added_entry_count) const;
   // The slots that metadata takes of the capacity and of its allowance.
   uint64_t count_charged_metadata_slots() const;
   uint32_t count_kept_zones(const SpaceRequest& request) const;
+  uint64_t count_overwrite_slots() const;
   int64_t get_spare_slot_count(const SpaceRequest& request) const;
 
   const Geometry geometry_;

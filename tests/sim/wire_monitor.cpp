@@ -56,9 +56,9 @@ std::string format_runs(const Message& message) {
 }
 
 std::string format_message(const DataRequest& request) {
-  constexpr std::array kNames = {"",      "probe",        "token",        "read",
-                                 "write", "locked_write", "repair_write", "settle",
-                                 "lock",  "unlock",       "digest",       "repairing_read"};
+  constexpr std::array kNames = {
+      "",       "probe", "token",  "read",   "write",          "locked_write",  "repair_write",
+      "settle", "lock",  "unlock", "digest", "repairing_read", "reserve_space", "release_space"};
   const RequestHeader& header = request.header;
   const size_t opcode = to_integer(header.opcode);
   return fmt::format(

@@ -17,6 +17,7 @@ class SimulatedDrive final : public Drive {
   HardwareIds get_hardware_ids() const override { return {.medium_id = disk_->medium_id_}; }
   uint32_t get_alignment_bytes() const override { return disk_->alignment_bytes_; }
   bool is_preallocated() const override { return disk_->is_preallocated; }
+  uint64_t get_growth_limit_bytes() const override { return growth_limit_bytes_; }
 
   Task<Status> read(uint64_t offset_bytes, MutableByteSpan data) override {
     check_buffer(offset_bytes, data);
@@ -72,7 +73,10 @@ class SimulatedDrive final : public Drive {
   Task<Status> allocate(uint64_t offset_bytes, uint64_t size_bytes) override {
     check_range(offset_bytes, size_bytes);
     co_await wait_for_device();
-    co_return disk_->reserve_space(offset_bytes, size_bytes) ? Status() : make_no_space_error();
+    const bool is_allocated = disk_->reserve_space(offset_bytes, size_bytes);
+    const uint64_t max_bytes = disk_->faults.is_full ? 0 : disk_->faults.max_allocated_bytes;
+    growth_limit_bytes_ = max_bytes - std::min(max_bytes, disk_->get_allocated_bytes());
+    co_return is_allocated ? Status() : make_no_space_error();
   }
 
   Task<Status> deallocate(uint64_t offset_bytes, uint64_t size_bytes) override {
@@ -150,6 +154,7 @@ class SimulatedDrive final : public Drive {
   Environment& environment_;
   TimePoint busy_until_;
   std::shared_ptr<Disk> disk_;
+  uint64_t growth_limit_bytes_ = UINT64_MAX;
   std::set<uint64_t> incomplete_sequences_;
 };
 

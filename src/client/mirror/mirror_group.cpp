@@ -27,9 +27,11 @@ void MirrorGroup::update(const pb::GroupRecord& record) {
     const pb::Replica& replica = record.replicas(index);
     TargetConnection& connection = connections_.get_connection(replica.target_name(), replica.address());
     connection.add_replica(replica.incarnation());
+    const uint32_t drive_checksum = compute_drive_checksum(replica.drive_uuid());
     replicas_.push_back({.connection = &connection,
+                         .write_window = &connection.get_write_window(drive_checksum),
                          .history = {.drive_hash = std::hash<std::string>()(replica.drive_uuid()),
-                                     .drive_checksum = compute_drive_checksum(replica.drive_uuid()),
+                                     .drive_checksum = drive_checksum,
                                      .incarnation = replica.incarnation(),
                                      .join_epoch = Epoch{replica.join_epoch()}}});
     drive_uuids_.push_back(replica.drive_uuid());

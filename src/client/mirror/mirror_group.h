@@ -59,6 +59,7 @@ class MirrorGroup {
  public:
   struct Replica {
     TargetConnection* connection = nullptr;
+    TargetConnection::WriteWindow* write_window = nullptr;
     uint64_t grant_count = 0;  // T6: the highest received in this epoch.
     ReplicaHistory history;    // Without commit_sequence, which each volume has for this epoch:
     boost::unordered_flat_map<VolumeId, uint64_t> commit_sequences;

@@ -291,6 +291,7 @@ Task<Status> read_blocks(const EpochContext& context, BlockRange range, ReadKind
   Status status = co_await resolve_views(context, range, views, result);
   if (status.get_code() != ErrorCode::kNoSpace || kind == ReadKind::kGrant) [[likely]]
     co_return status;
+  if (!context.io.get_requester().can_write) co_return status;  // The agent has tried C6.
   status = co_await read_without_space(context, range, result);
   if (status.get_code() != ErrorCode::kReservationConflict) co_return status;
   co_return co_await read_through_agent(context, range, result);

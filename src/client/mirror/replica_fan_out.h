@@ -20,6 +20,9 @@ class ReplicaFanOut final : private Runnable, private MirrorGroup::Observer {
  public:
   // The replies to reads are verified and stored in `views`, if it is not null.
   ReplicaFanOut(const EpochContext& context, const BlockRange& range, ReplicaViews* views = nullptr);
+  ReplicaFanOut(const ReplicaFanOut&) = delete;
+  ReplicaFanOut& operator=(const ReplicaFanOut&) = delete;
+  ~ReplicaFanOut() override { release_space(window_mask_ | reserved_mask_); }
 
   // Changes apply to later transmissions.
   RequestHeader& get_header() { return header_; }
@@ -30,7 +33,7 @@ class ReplicaFanOut final : private Runnable, private MirrorGroup::Observer {
   }
 
   void send(ReplicaMask mask, Opcode opcode, ReadMode read_mode = ReadMode::kData);
-  // Sends a client's write to all replicas.
+  // Sends a client's write to all replicas, once each has the space for it (C7).
   void send_write(Opcode opcode);
   // Sends only probes, so the fan-out ends with kStaleEpoch or another error.
   void wait_for_next_epoch();
@@ -81,6 +84,10 @@ class ReplicaFanOut final : private Runnable, private MirrorGroup::Observer {
   bool is_complete() const { return !status_.is_ok() || (pending_mask_ == 0 && !is_waiting_for_epoch_); }
   void submit_calls(ReplicaMask mask);
   bool approve_calls(WriteGuard& guard, ReplicaMask mask);
+  // Sends the next request for a window or a reservation, or else the write.
+  void acquire_space();
+  void finish_space_call(const ReplicaCall& call);
+  void release_space(ReplicaMask mask);
   void send_deferred_writes();
   void handle_reply(ReplicaCall& call, const DataReply& reply);
   void handle_rejection(ReplicaCall& call, const DataReply& reply);
@@ -114,6 +121,11 @@ class ReplicaFanOut final : private Runnable, private MirrorGroup::Observer {
   ReplicaMask deferred_mask_ = 0;  // Writes that wait for the answer of a full replica.
   ReplicaMask refused_mask_ = 0;
   ReplicaMask superseded_mask_ = 0;
+  ReplicaMask window_mask_ = 0;    // The write counts against their windows.
+  ReplicaMask reserved_mask_ = 0;  // They may have a reservation that no write in flight will use.
+  ReplicaMask granted_mask_ = 0;   // They have confirmed it.
+  TimePoint renewal_time_;
+  bool is_acquiring_space_ = false;
   bool is_waiting_for_epoch_ = false;
   Duration resend_delay_{};
   // Unset once a request has been sent later than the others, which makes their latencies incomparable.

@@ -11,6 +11,7 @@
 #include "io/connection_budget.h"
 #include "protocol/topology.pb.h"
 #include "target/data/admitted_memory.h"
+#include "target/data/write_window.h"
 #include "target/shard_context.h"
 #include "target/target_drive.h"
 
@@ -41,6 +42,9 @@ class DataServer {
   AdmittedMemory& get_admitted_memory() { return admitted_memory_; }
   size_t sum_healthy_drive_bytes(const AdmittedMemory& memory) const;
   WriteBatch& get_write_batch() { return *write_batch_; }
+  WriteWindow& get_write_window(TargetDrive& drive) {
+    return write_windows_.try_emplace(drive.get_index(), shard_, drive).first->second;
+  }
   ConnectionBudget& get_reply_budget() { return reply_budget_; }
   void count_refusal(ErrorCode code) { ++refusal_counts_[code]; }
   void schedule_busy_notices();
@@ -57,6 +61,7 @@ class DataServer {
   std::set<uint64_t> revoked_serials_;
   AdmittedMemory admitted_memory_;
   std::unique_ptr<WriteBatch> write_batch_;
+  std::map<size_t, WriteWindow> write_windows_;  // By drive index.
   Callback notice_callback_{[this] { send_busy_notices(); }};
   Timer notice_timer_{notice_callback_};
   ConnectionBudget reply_budget_{shard_.environment};

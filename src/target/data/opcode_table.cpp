@@ -20,6 +20,8 @@ constexpr OpcodeEntry kOpcodeTable[] = {
   {Opcode::kUnlock,        PayloadKind::kNone,        LockUse::kBlockLock, Access::kNone,  AgentUse::kNone,                 Queuing::kNever,                execute_unlock},
   {Opcode::kDigest,        PayloadKind::kNone,        LockUse::kNone,      Access::kRead,  AgentUse::kRepairOrVerification, Queuing::kNever,                execute_digest},
   {Opcode::kRepairingRead, PayloadKind::kNone,        LockUse::kNone,      Access::kRead,  AgentUse::kNone,                 Queuing::kNever,                execute_repairing_read},
+  {Opcode::kReserveSpace,  PayloadKind::kRuns,        LockUse::kNone,      Access::kWrite, AgentUse::kNone,                 Queuing::kNever,                execute_reserve_space},
+  {Opcode::kReleaseSpace,  PayloadKind::kRuns,        LockUse::kNone,      Access::kNone,  AgentUse::kNone,                 Queuing::kNever,                execute_release_space},
 };
 // clang-format on
 static_assert(std::size(kOpcodeTable) == to_integer(kLastOpcode) &&

@@ -19,6 +19,10 @@ void execute_locked_write(AdmittedRequest& request, RequestPayload payload);
 void start_repair_write(AdmittedRequest& request, RequestPayload payload);
 void execute_settle(AdmittedRequest& request, RequestPayload payload);
 
+// space_requests.cpp
+void execute_reserve_space(AdmittedRequest& request, RequestPayload payload);
+void execute_release_space(AdmittedRequest& request, RequestPayload payload);
+
 // version_layer_requests.cpp
 void execute_repair_write(AdmittedRequest& request, RequestPayload payload);
 void execute_version_layer_request(AdmittedRequest& request, RequestPayload payload);

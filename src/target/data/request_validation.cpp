@@ -59,6 +59,12 @@ Status validate_request(const DataRequest& request) {
                       "digest_block_count={} must split the range into 1 to {} parts",
                       get_digest_block_count(header), kMaxRunCount);
   }
+  if ((header.opcode == Opcode::kReserveSpace || header.opcode == Opcode::kReleaseSpace) &&
+      (request.runs.size() != 1 || range.block_count > kMaxDataBlockCount)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "a space reservation has 1 run and at most {} blocks, not {} runs and {} blocks",
+                      kMaxDataBlockCount, request.runs.size(), range.block_count);
+  }
   TWINBLOCK_RETURN_IF_ERROR(validate_runs(range, to_span(request.runs)));
   if (entry.payload_kind == PayloadKind::kRunsAndData) return validate_write(request);
   if (!request.data.empty() || (!request.runs.empty() && entry.payload_kind == PayloadKind::kNone)) {

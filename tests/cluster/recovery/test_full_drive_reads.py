@@ -1,4 +1,4 @@
-"""Reads of blocks whose repair a full drive refuses."""
+"""Reads of the blocks of a write that a full drive refuses."""
 
 import errno
 
@@ -7,13 +7,29 @@ import pytest
 
 from drive_support import link_blank_drive
 from frontend_support import connect_nbd
-from harness.known_issue import expect_defect, known_issue
-from harness.machine import wait_until
+from harness.machine import TWINBLOCK, wait_until
 from harness.media import erase_cluster
+from harness.releases import PREVIOUS_TWINBLOCK, needs_previous_release
 from recovery_support import BLOCK_SIZE, MIB, check_pattern, get_error_number, open_volume, write_pattern
 
 WRITTEN_BYTES = 24 * MIB
 REFUSED_BYTES = 16 * MIB
+
+# An earlier node reserves no space (C7), so its write needs repairs that do not fit (C6, F8).
+both_writers = pytest.mark.parametrize(
+    "writer_path",
+    [
+        pytest.param(TWINBLOCK, id="current"),
+        pytest.param(PREVIOUS_TWINBLOCK, id="previous", marks=needs_previous_release),
+    ],
+)
+
+
+def serve_with_program(cluster, program_path, **options):
+    cluster.binary_path = program_path
+    server = cluster.serve("data", **options)
+    cluster.binary_path = TWINBLOCK
+    return server
 
 
 def send_refused_write(handle):
@@ -22,13 +38,14 @@ def send_refused_write(handle):
     assert error.value.errnum == errno.ENOSPC
 
 
-def fill_smaller_mirror(start_cluster, **serve_options):
-    """Leaves more blocks of a failed write on target-1 than fit in the repair reserve of target-2."""
+def fill_smaller_mirror(start_cluster, writer_path, **serve_options):
+    """Sends a write that fits on target-1, and exceeds the repair reserve of target-2."""
     cluster = start_cluster(targets=2, drive_size="32M", overcommit=10)
     erase_cluster(cluster)
     link_blank_drive(cluster.get_drive_path("target-1"), cluster.work_directory, 256 * MIB)
     cluster.start()
-    server = cluster.serve(cluster.create_volume("data", "64M"), **serve_options)
+    cluster.create_volume("data", "64M")
+    server = serve_with_program(cluster, writer_path, **serve_options)
     handle = connect_nbd(server.get_uri())
     write_pattern(handle, "data", WRITTEN_BYTES)
     send_refused_write(handle)
@@ -49,8 +66,11 @@ def check_that_free_space_applies_no_block(handle):
 
 
 @pytest.mark.parametrize("target_id", ["target-1", "target-2"])
-def test_refused_write_is_readable_and_no_block_reverts_after_a_restart(start_cluster, target_id):
-    cluster, _, handle = fill_smaller_mirror(start_cluster)
+@both_writers
+def test_refused_write_is_readable_and_no_block_reverts_after_a_restart(
+    start_cluster, writer_path, target_id
+):
+    cluster, _, handle = fill_smaller_mirror(start_cluster, writer_path)
     applied_blocks = list_applied_blocks(handle)
     cluster.kill(target_id)
     cluster.wait_until_removed(target_id, "data")
@@ -61,8 +81,9 @@ def test_refused_write_is_readable_and_no_block_reverts_after_a_restart(start_cl
     check_pattern(handle, "data", WRITTEN_BYTES)
 
 
-def test_refused_write_is_readable_and_has_no_effect_after_a_detach(start_cluster):
-    cluster, server, handle = fill_smaller_mirror(start_cluster)
+@both_writers
+def test_refused_write_is_readable_and_has_no_effect_after_a_detach(start_cluster, writer_path):
+    cluster, server, handle = fill_smaller_mirror(start_cluster, writer_path)
     attached_blocks = list_applied_blocks(handle)
     handle.shutdown()
     assert server.terminate() == 0
@@ -72,41 +93,42 @@ def test_refused_write_is_readable_and_has_no_effect_after_a_detach(start_cluste
     assert attached_blocks <= detached_blocks == list_applied_blocks(handle)
 
 
-def test_refused_write_is_readable_after_a_preemption(start_cluster):
-    cluster, _, _ = fill_smaller_mirror(start_cluster)
+@both_writers
+def test_refused_write_is_readable_after_a_preemption(start_cluster, writer_path):
+    cluster, _, _ = fill_smaller_mirror(start_cluster, writer_path)
     handle = connect_nbd(cluster.serve("data", preempt=True).get_uri())
     check_that_free_space_applies_no_block(handle)
 
 
-def test_refused_write_of_a_second_writer_is_readable_and_is_reverted_too(start_cluster):
-    cluster, server, handle = fill_smaller_mirror(start_cluster)
+@both_writers
+def test_refused_write_of_a_second_writer_is_readable_and_is_reverted_too(start_cluster, writer_path):
+    cluster, server, handle = fill_smaller_mirror(start_cluster, writer_path)
     handle.shutdown()
     assert server.terminate() == 0
-    with open_volume(cluster, "data") as handle:
-        send_refused_write(handle)
-        list_applied_blocks(handle)
+    server = serve_with_program(cluster, writer_path)
+    handle = connect_nbd(server.get_uri())
+    send_refused_write(handle)
+    list_applied_blocks(handle)
+    handle.shutdown()
+    assert server.terminate() == 0
     with open_volume(cluster, "data") as handle:
         check_that_free_space_applies_no_block(handle)
 
 
-def test_fence_completes_between_cut_mirrors_of_which_one_is_full(start_cluster):
-    cluster, _, _ = fill_smaller_mirror(start_cluster)
+@both_writers
+def test_fence_completes_between_cut_mirrors_of_which_one_is_full(start_cluster, writer_path):
+    cluster, _, _ = fill_smaller_mirror(start_cluster, writer_path)
     cluster.network.cut([cluster.get_host("target-1")], [cluster.get_host("target-2")])
     handle = connect_nbd(cluster.serve("data", preempt=True).get_uri())
     check_pattern(handle, "data", WRITTEN_BYTES)
 
 
-# In about 1% of runs, target-1 keeps no more of the write than fits in the reserve of target-2.
-@known_issue(
-    "a fenced write that a full drive has refused is not reverted beside another writer", is_strict=False
-)
 def test_refused_write_is_readable_beside_a_remaining_writer(start_cluster):
-    cluster, server, handle = fill_smaller_mirror(start_cluster, mode="shared")
+    cluster, server, handle = fill_smaller_mirror(start_cluster, TWINBLOCK, mode="shared")
     other_handle = connect_nbd(cluster.serve("data", mode="shared").get_uri())
     write_pattern(other_handle, "data", MIB)
     handle.shutdown()
     assert server.terminate() == 0
     error_number = get_error_number(lambda: list_applied_blocks(other_handle))
-    assert error_number in (0, errno.ENOSPC)
-    with expect_defect():
-        assert error_number == 0
+    assert error_number == 0
+    cluster.verify_volume("data")

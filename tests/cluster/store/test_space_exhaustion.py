@@ -81,13 +81,11 @@ def fill_file_systems(cluster, exit_stack, sizes_mib):
     return handle, mount_paths
 
 
-@known_issue("new blocks can take the last space of the file system under a sparse drive")
 def test_full_file_system_accepts_overwrites(stopped_cluster, exit_stack):
     handle, _ = fill_file_systems(stopped_cluster, exit_stack, (40, 40))
     error_number = get_error_number(lambda: write_pattern(handle, "new", 16 * MIB))
-    assert error_number in (0, errno.ENOSPC)
-    with expect_defect():
-        assert error_number == 0
+    assert error_number == 0
+    check_pattern(handle, "new", 16 * MIB)
 
 
 @known_issue("earlier releases leave no repair reserve on a full file system", is_strict=False)

@@ -1,5 +1,4 @@
-// Known issues of a write that a full drive refuses after its mirror has stored more of it than the full
-// drive's repair reserve holds.
+// C7: writes that do not fit on one replica, and are larger than its repair reserve.
 #include <gtest/gtest-spi.h>
 
 #include "sim_environment/commit_counters.h"
@@ -12,7 +11,7 @@ constexpr uint64_t kMib = 1 << 20;
 constexpr uint64_t kReadBytes = 128 << 10;
 constexpr uint64_t kRefusedBytes = 8 * kMib;
 
-class KnownIssueOfRefusedWrites : public ClientTest {
+class RefusedWriteTest : public ClientTest {
  protected:
   using ErrorCodes = std::set<ErrorCode>;
 
@@ -27,7 +26,7 @@ class KnownIssueOfRefusedWrites : public ClientTest {
     former_->shard.reset();
     former_->commit_counters = &counters_;
     start_target(*former_);
-    small_ = &targets_.emplace_back(simulation_.add_process("small", Role::kTarget),
+    small_ = &targets_.emplace_back(simulation_.add_process("target-small", Role::kTarget),
                                     simulation_.create_disk("small", 8 * kMib));
     start_target(*small_);
     simulation_.run_for(30s);
@@ -74,10 +73,9 @@ class KnownIssueOfRefusedWrites : public ClientTest {
     return errors;
   }
 
-  static void expect_known_error(ErrorCodes errors, ErrorCode known_code) {
-    const bool is_readable = errors.erase(known_code) == 0;
-    EXPECT_EQ(errors, ErrorCodes());
-    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_readable), "is_readable");
+  void expect_equal_copies(const std::string& name = "data") {
+    const VerificationReport report = verify_copies(name);
+    EXPECT_TRUE(report.are_copies_identical()) << report.differing_block_count;
   }
 
   sim::HostCounters counters_;
@@ -86,7 +84,7 @@ class KnownIssueOfRefusedWrites : public ClientTest {
   Target* small_ = nullptr;
 };
 
-TEST_F(KnownIssueOfRefusedWrites, RangeIsReadableAfterADetachWithThreeCopies) {
+TEST_F(RefusedWriteTest, RangeIsReadableAfterADetachWithThreeCopies) {
   pb::AdminRequest request;
   request.mutable_create_volume()->set_name("wide");
   request.mutable_create_volume()->set_size_bytes(16 * kMib);
@@ -96,11 +94,11 @@ TEST_F(KnownIssueOfRefusedWrites, RangeIsReadableAfterADetachWithThreeCopies) {
   ASSERT_NO_FATAL_FAILURE(fill_small_drive(writer));
   ASSERT_EQ(wait_for(start_io(writer.volume->detach())), ErrorCode::kOk);
   simulation_.run_for(12s);
-  expect_known_error(read_refused_range(attach(pb::ATTACHMENT_MODE_EXCLUSIVE, 10s, "wide")),
-                     ErrorCode::kNoSpace);
+  EXPECT_EQ(read_refused_range(attach(pb::ATTACHMENT_MODE_EXCLUSIVE, 10s, "wide")), ErrorCodes());
+  expect_equal_copies("wide");
 }
 
-TEST_F(KnownIssueOfRefusedWrites, RangeIsReadableAfterADetachBesideAnotherWriter) {
+TEST_F(RefusedWriteTest, RangeIsReadableAfterADetachBesideAnotherWriter) {
   ASSERT_NO_FATAL_FAILURE(replace_mirror_by_small_drive());
   Client& writer = attach(pb::ATTACHMENT_MODE_SHARED);
   Client& other_writer = attach(pb::ATTACHMENT_MODE_SHARED);
@@ -108,10 +106,11 @@ TEST_F(KnownIssueOfRefusedWrites, RangeIsReadableAfterADetachBesideAnotherWriter
   ASSERT_EQ(write_bytes(other_writer, 0, make_bytes(1)), ErrorCode::kOk);
   ASSERT_EQ(wait_for(start_io(writer.volume->detach())), ErrorCode::kOk);
   simulation_.run_for(12s);
-  expect_known_error(read_refused_range(other_writer), ErrorCode::kNoSpace);
+  EXPECT_EQ(read_refused_range(other_writer), ErrorCodes());
+  expect_equal_copies();
 }
 
-TEST_F(KnownIssueOfRefusedWrites, RangeIsReadableAfterAPowerLoss) {
+TEST_F(RefusedWriteTest, RangeIsReadableAfterAPowerLoss) {
   ASSERT_NO_FATAL_FAILURE(replace_mirror_by_small_drive());
   Client& writer = attach(pb::ATTACHMENT_MODE_EXCLUSIVE);
   ASSERT_NO_FATAL_FAILURE(fill_small_drive(writer));
@@ -123,10 +122,10 @@ TEST_F(KnownIssueOfRefusedWrites, RangeIsReadableAfterAPowerLoss) {
     start_target(*target);
   }
   simulation_.run_for(30s);
-  expect_known_error(read_refused_range(attach(pb::ATTACHMENT_MODE_READ_ONLY, 2s)), ErrorCode::kTimeout);
+  EXPECT_EQ(read_refused_range(attach(pb::ATTACHMENT_MODE_READ_ONLY, 2s)), ErrorCodes());
 }
 
-TEST_F(KnownIssueOfRefusedWrites, SalvageAfterAReadKeepsTheAcknowledgedContent) {
+TEST_F(RefusedWriteTest, SalvageAfterAReadKeepsTheAcknowledgedContent) {
   Client& writer = attach(pb::ATTACHMENT_MODE_EXCLUSIVE);
   ASSERT_EQ(write_bytes(writer, 0, make_bytes(1, 16 * kMib)), ErrorCode::kOk);
   simulation_.run_for(2s);
@@ -141,7 +140,89 @@ TEST_F(KnownIssueOfRefusedWrites, SalvageAfterAReadKeepsTheAcknowledgedContent) 
   request.mutable_salvage_volume()->set_name("data");
   request.mutable_salvage_volume()->add_assumed_lost(large_->process.get_name());
   run_admin(request);
-  expect_known_error(read_refused_range(writer, 1), ErrorCode::kDataLoss);
+  EXPECT_EQ(read_refused_range(writer, 1), ErrorCodes());
+}
+
+TEST_F(RefusedWriteTest, CopiesAreEqualAfterTheWritesOfManyNodes) {
+  ASSERT_NO_FATAL_FAILURE(replace_mirror_by_small_drive());
+  const Bytes data = make_bytes(2, 256 << 10);
+  std::vector<Client*> writers;
+  while (writers.size() < 64) writers.push_back(&attach(pb::ATTACHMENT_MODE_SHARED));
+  small_->disk->faults.latency = 5ms;
+  std::vector<const PendingStatus*> statuses;
+  statuses.reserve(writers.size());
+  for (Client* writer : writers)
+    statuses.push_back(&start_io(writer->volume->write(statuses.size() * data.size(), data)));
+  ErrorCodes results;
+  for (const PendingStatus* status : statuses) results.insert(wait_for(*status));
+  EXPECT_EQ(results, ErrorCodes({ErrorCode::kOk, ErrorCode::kNoSpace}));
+  expect_equal_copies();
+}
+
+TEST_F(RefusedWriteTest, IdleWriterLearnsThatAnotherHasFilledTheDrive) {
+  ASSERT_NO_FATAL_FAILURE(replace_mirror_by_small_drive());
+  create_volume("other", 16 * kMib);
+  Client& idle_writer = attach(pb::ATTACHMENT_MODE_EXCLUSIVE);
+  ASSERT_EQ(write_bytes(idle_writer, 0, make_bytes(1)), ErrorCode::kOk);
+  ASSERT_EQ(write_bytes(attach(pb::ATTACHMENT_MODE_EXCLUSIVE, 10s, "other"), 0, make_bytes(1, 8 * kMib)),
+            ErrorCode::kNoSpace);
+  ASSERT_NO_FATAL_FAILURE(send_refused_write(idle_writer));
+  expect_equal_copies();
+}
+
+TEST_F(RefusedWriteTest, CopiesAreEqualIfTheFileSystemOfASparseDriveFills) {
+  ASSERT_NO_FATAL_FAILURE(replace_mirror_by_small_drive());
+  small_->shard.reset();
+  small_->disk = simulation_.create_disk("sparse", 256 * kMib);
+  small_->disk->faults.max_allocated_bytes = 10 * kMib;
+  start_target(*small_);
+  simulation_.run_for(60s);
+  Client& writer = attach(pb::ATTACHMENT_MODE_EXCLUSIVE);
+  const Bytes data = make_bytes(1, 4 * kMib);
+  ASSERT_EQ(write_bytes(writer, 0, data), ErrorCode::kOk);
+  ASSERT_NO_FATAL_FAILURE(send_refused_write(writer));
+  expect_equal_copies();
+  for (int round = 0; round < 4; ++round) EXPECT_EQ(write_bytes(writer, 0, data), ErrorCode::kOk);
+}
+
+TEST_F(RefusedWriteTest, ReservationsOfAStoppedNodeExpire) {
+  ASSERT_NO_FATAL_FAILURE(replace_mirror_by_small_drive());
+  Client& stopped_writer = attach(pb::ATTACHMENT_MODE_SHARED);
+  Client& writer = attach(pb::ATTACHMENT_MODE_SHARED);
+  const Bytes data = make_bytes(2, 4 * kMib);
+  start_io(stopped_writer.volume->write(8 * kMib, data));
+  for (int step = 0; step < 1000 && count_requests(Opcode::kReserveSpace) == 0; ++step)
+    simulation_.run_for(10us);
+  ASSERT_GT(count_requests(Opcode::kReserveSpace), 0);
+  stopped_writer.process.pause();
+  EXPECT_EQ(write_bytes(writer, 0, data), ErrorCode::kOk);
+  stopped_writer.process.resume();
+  simulation_.run_for(10s);
+  expect_equal_copies();
+}
+
+TEST_F(RefusedWriteTest, DrivesWithSpaceNeedNoReservation) {
+  Client& writer = attach(pb::ATTACHMENT_MODE_EXCLUSIVE);
+  requests_.clear();
+  EXPECT_EQ(write_bytes(writer, 0, make_bytes(1, 16 * kMib)), ErrorCode::kOk);
+  EXPECT_EQ(count_requests(Opcode::kReserveSpace) + count_requests(Opcode::kProbe), 0);
+}
+
+using KnownIssueOfRefusedWrites = RefusedWriteTest;
+
+TEST_F(KnownIssueOfRefusedWrites, RangeIsReadableAfterAnotherFileHasFilledTheFileSystem) {
+  Client& writer = attach(pb::ATTACHMENT_MODE_SHARED);
+  Client& other_writer = attach(pb::ATTACHMENT_MODE_SHARED);
+  ASSERT_EQ(write_bytes(other_writer, 0, make_bytes(1)), ErrorCode::kOk);
+  former_->disk->faults.is_full = true;
+  former_->disk->faults.latency = 5ms;
+  ASSERT_EQ(write_bytes(writer, 8 * kMib, make_bytes(2, kRefusedBytes)), ErrorCode::kNoSpace);
+  ASSERT_EQ(wait_for(start_io(writer.volume->detach())), ErrorCode::kOk);
+  simulation_.run_for(12s);
+  ErrorCodes errors = read_refused_range(other_writer);
+  const bool is_readable = errors.erase(ErrorCode::kNoSpace) == 0;
+  EXPECT_EQ(errors, ErrorCodes());
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_readable), "is_readable");
 }
 
 }  // namespace

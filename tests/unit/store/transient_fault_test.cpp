@@ -250,20 +250,19 @@ TEST_F(FullFileSystemPageTest, BlocksReturnWhenTheFaultEnds) {
   for (uint32_t block = 0; block < kBlockCount; ++block) ASSERT_TRUE(has_block(block, 10)) << block;
 }
 
-TEST_F(FullFileSystemPageTest, CopyFromAMirrorWaitsForSpaceAndFreesNoKeptBlock) {
-  uint32_t block = 0;
-  const auto copy_blocks = [&] {
-    while (block < kBlockCount / 2 && try_write({block, 2, 10}, kSegment, WriteClass::kCatchUp).is_ok())
-      block += 2;
-  };
-  copy_blocks();
-  ASSERT_LT(block, kBlockCount / 2);
-  disk->faults.max_allocated_bytes = UINT64_MAX;
-  copy_blocks();
-  ASSERT_EQ(block, kBlockCount / 2);
+TEST_F(FullFileSystemPageTest, CopyFromAMirrorFitsAndFreesNoKeptBlock) {
+  for (uint32_t block = 0; block < kBlockCount / 2; block += 2)
+    ASSERT_TRUE(try_write({block, 2, 10}, kSegment, WriteClass::kCatchUp).is_ok()) << block;
   misread(0, 0);
   ASSERT_TRUE(simulation.run_task(store->restore_lost_pages(kSegment.group_id)).is_ok());
-  for (block = 0; block < kBlockCount; ++block) ASSERT_TRUE(has_block(block, 10)) << block;
+  for (uint32_t block = 0; block < kBlockCount; ++block) ASSERT_TRUE(has_block(block, 10)) << block;
+}
+
+TEST_F(FullFileSystemPageTest, CopyFromAMirrorReplacesTheWholePage) {
+  for (uint32_t block = 0; block < kBlockCount; block += 2)
+    ASSERT_TRUE(try_write({block, 2, 10}, kSegment, WriteClass::kCatchUp).is_ok()) << block;
+  restart();
+  for (uint32_t block = 0; block < kBlockCount; ++block) ASSERT_TRUE(has_block(block, 10)) << block;
 }
 
 TEST_F(TransientFaultTest, LastCommitReturnsAfterAFaultThatOutlastsAStart) {

@@ -30,6 +30,13 @@ TEST_F(FullDriveMergeTest, OmittedBlockNeedsNoOperatorIfItsMirrorHasANewerWrite)
   EXPECT_EQ(targets[0]->heartbeat.unreadable_blocks_size(), 0);
 }
 
+TEST_F(FullDriveMergeTest, ReadOfAnOmittedBlockReportsTheFullDrive) {
+  write_to_mirror(false);
+  merge_replicas({{.target_index = 0, .is_unproven = true}, {1}});
+  ASSERT_EQ(read_block(0, kLastMissingBlock), "torn");
+  EXPECT_EQ(read_as_client(kLastMissingBlock), get_error_name(ErrorCode::kNoSpace));
+}
+
 TEST_F(FullDriveMergeTest, PendingWriteOfAFormerReplicaThatDoesNotFitTearsNoBlock) {
   write_to_mirror(false);
   activate_epoch({{0}, {2, 3}});
