@@ -7,8 +7,8 @@ reinstallation.
 
 **Cause.** `prerm` stopped the daemon, and nothing that used its exports.
 
-**Fix.** `prerm` refuses, and changes nothing, while the daemon lists an export. Otherwise it also stops and disables the attach units. For a daemon with
-another state directory, which `prerm` does not find, [the stop flushes the file systems](poweroff-lost-the-files-of-a-mounted-volume.md).
+**Fix.** `prerm` refuses, and changes nothing, while the daemon lists an export. Otherwise it also stops and disables the attach units. For a daemon that
+`prerm` does not find, [the stop flushes the file systems](poweroff-lost-the-files-of-a-mounted-volume.md).
 
 **Rejected.** Stopping the attach units first: a busy mount would then refuse the removal after other volumes and their services had stopped.
 

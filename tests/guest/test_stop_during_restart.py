@@ -2,7 +2,7 @@
 
 import pytest
 
-from harness.known_issue import expect_defect, known_issue
+from frontend_support import run_program
 from systemd_node import NODE_UNIT, SystemdNode
 from test_shutdown import CONTENT, copy_volume, read_file
 
@@ -36,7 +36,6 @@ def write_unsynced_file(node, device):
     node.run_script(f"mkfs.ext4 -q {device}; mount -o commit=300 {device} /srv; cp /mnt/content /srv/file")
 
 
-@known_issue("the flush skips the clients of the NBD socket until their connections have resumed")
 def test_stop_during_a_planned_restart_flushes_a_device_on_the_nbd_socket(image, cluster, node):
     node.start_daemon()
     node.attach_export("data", "nbd")
@@ -61,11 +60,9 @@ def test_stop_during_a_planned_restart_flushes_a_device_on_the_nbd_socket(image,
         """
     )
     content = read_file(copy_volume(cluster, "data"))
-    with expect_defect():
-        assert content == CONTENT
+    assert content == CONTENT
 
 
-@known_issue("a stop cancels the start before it opens the NVMe listener, so the host cannot reconnect")
 def test_stop_during_the_start_after_a_crash_flushes_an_nvme_device(image, cluster, node):
     node.start_daemon()
     write_unsynced_file(node, node.attach_device("data", "nvme-tcp"))
@@ -86,11 +83,9 @@ def test_stop_during_the_start_after_a_crash_flushes_an_nvme_device(image, clust
     node.run_script("while kill -0 $(cat daemon.pid); do sleep 0.1; done")
     assert "detached volume data" in node.read_daemon_log()
     content = read_file(copy_volume(cluster, "data"))
-    with expect_defect():
-        assert content == CONTENT
+    assert content == CONTENT
 
 
-@known_issue("prerm takes a failure of `twinblock daemon status` for a node without volumes")
 @pytest.mark.parametrize("cause", ["crash", "state-directory"])
 def test_removal_is_refused_if_the_daemon_does_not_answer(image, cluster, node, cause):
     directory = "/run/other" if cause == "state-directory" else "/run/twinblock"
@@ -103,5 +98,25 @@ def test_removal_is_refused_if_the_daemon_does_not_answer(image, cluster, node, 
         cluster.kill(*cluster.list_process_ids("manager"))
         node.signal_daemon("KILL")
     output = node.run_script("sh /mnt/packaging/debian/prerm remove || echo refused")
-    with expect_defect():
-        assert "refused" in output
+    assert "refused" in output
+
+
+def test_poweroff_during_a_reload_unmounts_the_volume(image, cluster, node):
+    node.start_daemon()
+    write_unsynced_file(node, node.attach_device("data", "nbd-device"))
+    node.run_script(
+        f"""
+        echo 'touch /run/reloading
+          until [ "$(systemctl is-system-running)" = stopping ]; do sleep 0.2; done; sleep 3' >/run/reload.sh
+        mkdir /etc/systemd/system/{NODE_UNIT}.d
+        printf "[Service]\\nExecReload=sh /run/reload.sh\\n" >/etc/systemd/system/{NODE_UNIT}.d/reload.conf
+        systemctl daemon-reload
+        systemctl reload --no-block {NODE_UNIT}
+        until [ -e /run/reloading ]; do sleep 0.1; done
+        (sleep 1; systemctl poweroff) &>/dev/null &
+        """
+    )
+    node.wait_for_exit()
+    image_path = copy_volume(cluster, "data")
+    assert "needs_recovery" not in run_program("/sbin/dumpe2fs", "-h", image_path)
+    assert read_file(image_path) == CONTENT
