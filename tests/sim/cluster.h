@@ -7,6 +7,7 @@
 #include "sim/run_context.h"
 #include "sim_environment/commit_counters.h"
 #include "sim_environment/metadata_service.h"
+#include "target/medium_claims.h"
 #include "target/target_shard.h"
 
 namespace twinblock::sim {
@@ -61,6 +62,19 @@ class ManagerNode final : public Node {
   std::unique_ptr<Manager> manager_;
 };
 
+// Each machine runs one target process, so no other process holds a lock.
+class MachineLocks final : public HostLocks {
+ public:
+  explicit MachineLocks(std::string machine_name) : machine_name_(std::move(machine_name)) {}
+
+  std::string get_namespace_id() const override { return machine_name_; }
+  void set_lock(uint64_t /*lock_id*/, bool /*is_held*/) override {}
+  bool is_held_by_other_process(uint64_t /*lock_id*/) override { return false; }
+
+ private:
+  std::string machine_name_;
+};
+
 class TargetNode final : public Node {
  public:
   TargetNode(RunContext& context, const std::string& name);
@@ -82,9 +96,12 @@ class TargetNode final : public Node {
  private:
   void start_program() override;
   void destroy_program() override;
+  void format_blank_disks();
   Task<> stop_cleanly();
 
   HostCounters counters_;
+  MachineLocks host_locks_{get_name()};
+  std::unique_ptr<MediumClaims> medium_claims_;
   std::vector<std::unique_ptr<TargetShard>> shards_;
   std::vector<uint64_t> incarnations_;
   TaskScope stop_tasks_{process_};

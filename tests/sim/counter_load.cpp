@@ -1,5 +1,5 @@
 // L9 and L10: further nodes add to the counters of one block, while they are paused, killed and cut off, and
-// while the other faults of the run continue.
+// while the other faults of the run continue. From scenario version 2 on, they also overwrite a counter.
 #include "sim/extension.h"
 #include "sim/fault_injector.h"
 #include "sim/queued_node.h"
@@ -11,6 +11,9 @@ constexpr const char* kVolumeName = "counters";
 // The write audit takes the first 8 bytes of a sector for a write id.
 constexpr uint64_t kExactOffset = 8;
 constexpr std::array<uint64_t, 2> kGapOffsets = {16, 4088};
+// Each write of this counter's block sets its upper half to a new generation.
+constexpr uint64_t kWrittenOffset = kBlockSize + 16;
+constexpr int kGenerationShift = 32;
 constexpr size_t kNodeCount = 3;
 constexpr int kRoundCount = 12;  // After each injection.
 constexpr Duration kRoundInterval = 400ms;
@@ -22,13 +25,23 @@ struct RecordedAddition {
   std::optional<int64_t> success_ns;
 };
 
+struct RecordedWrite {
+  int64_t invoke_ns = 0;
+  int64_t success_ns = history::kNever;
+};
+
+struct CounterHistory {
+  std::deque<RecordedAddition> additions;
+  std::deque<RecordedWrite> writes = {{-1, -1}};  // By generation.
+};
+
 class AdderNode final : public Node {
  public:
-  AdderNode(RunContext& context, size_t index, pb::AttachmentMode mode,
-            std::deque<RecordedAddition>& additions)
+  AdderNode(RunContext& context, size_t index, pb::AttachmentMode mode, CounterHistory& counter_history)
       : Node(context, fmt::format("adder-{}", index + 1), Role::kClient),
         mode_(mode),
-        additions_(additions) {}
+        additions_(counter_history.additions),
+        writes_(counter_history.writes) {}
   ~AdderNode() override { crash(); }
 
   void request_burst() { burst_requests_.notify_all(); }
@@ -61,11 +74,26 @@ class AdderNode final : public Node {
     }
   }
 
+  Task<> overwrite_counter(Attachment& attachment) {
+    const uint64_t value = writes_.size() << kGenerationShift;
+    std::vector<std::byte> block(kBlockSize);
+    std::ranges::copy(get_object_bytes(value), block.begin() + kWrittenOffset % kBlockSize);
+    writes_.push_back({context_.get_time_ns()});
+    RecordedWrite& record = writes_.back();
+    const Status status = co_await attachment.write(kBlockSize, block);
+    if (status.is_ok()) record.success_ns = context_.get_time_ns();
+    spdlog::info("write of the counter value {}: {}", value, status);
+  }
+
   Task<> run_additions(Attachment& attachment) {
     Random& random = context_.random;
+    const bool uses_written_counter = context_.scenario.version >= 2 && draw_boolean(random);
     for (int count = 0; count < 2; ++count) {
+      if (uses_written_counter && draw_boolean(random, 0.3)) co_await overwrite_counter(attachment);
       const uint64_t offset_bytes =
-          choose_value(random, {kExactOffset, kGapOffsets[0], kGapOffsets[0], kGapOffsets[1]});
+          uses_written_counter
+              ? kWrittenOffset
+              : choose_value(random, {kExactOffset, kGapOffsets[0], kGapOffsets[0], kGapOffsets[1]});
       const bool allows_gaps = offset_bytes != kExactOffset && draw_boolean(random, 0.9);
       additions_.push_back({offset_bytes, {1 + random.draw_below(5), allows_gaps}, context_.get_time_ns()});
       RecordedAddition& record = additions_.back();
@@ -78,6 +106,7 @@ class AdderNode final : public Node {
 
   pb::AttachmentMode mode_;
   std::deque<RecordedAddition>& additions_;
+  std::deque<RecordedWrite>& writes_;
   std::unique_ptr<ClientNode> client_;
   WaitQueue burst_requests_{process_};
   TaskScope tasks_{process_};
@@ -113,8 +142,9 @@ class CounterLoad final : public Extension {
   }
 
   void check_history() override {
-    for (const uint64_t offset_bytes : {kExactOffset, kGapOffsets[0], kGapOffsets[1]})
+    for (const uint64_t offset_bytes : {kExactOffset, kGapOffsets[0], kGapOffsets[1], kWrittenOffset})
       check_counter(offset_bytes);
+    check_generations();
   }
 
  private:
@@ -138,7 +168,7 @@ class CounterLoad final : public Extension {
     for (size_t index = 0; index < (is_exclusive ? 1 : kNodeCount); ++index) {
       nodes_
           .emplace_back(context_, index,
-                        is_exclusive ? pb::ATTACHMENT_MODE_EXCLUSIVE : pb::ATTACHMENT_MODE_SHARED, additions_)
+                        is_exclusive ? pb::ATTACHMENT_MODE_EXCLUSIVE : pb::ATTACHMENT_MODE_SHARED, history_)
           .start();
     }
     injector_.run_for(500ms);
@@ -148,7 +178,8 @@ class CounterLoad final : public Extension {
   Task<> create_volume() {
     pb::AdminRequest request;
     request.mutable_create_volume()->set_name(kVolumeName);
-    request.mutable_create_volume()->set_size_bytes(kBlockSize);
+    request.mutable_create_volume()->set_size_bytes(context_.scenario.version >= 2 ? 2 * kBlockSize
+                                                                                   : kBlockSize);
     request.mutable_create_volume()->set_copy_count(context_.scenario.volumes.front().copy_count);
     std::ignore = co_await cluster_.call_admin(request);
   }
@@ -165,7 +196,7 @@ class CounterLoad final : public Extension {
   void check_counter(uint64_t offset_bytes) {
     std::vector<RecordedAddition> successes;
     uint64_t failed_sum = 0;
-    for (const RecordedAddition& record : additions_) {
+    for (const RecordedAddition& record : history_.additions) {
       if (record.offset_bytes != offset_bytes) continue;
       if (record.success_ns) {
         successes.push_back(record);
@@ -180,6 +211,9 @@ class CounterLoad final : public Extension {
     int64_t last_invoke_ns = 0;
     for (const RecordedAddition& record : successes) {
       const uint64_t value = record.addition.previous_value;
+      // check_generations() orders the additions that follow different writes.
+      if (offset_bytes == kWrittenOffset && value >> kGenerationShift != end_value >> kGenerationShift)
+        last_invoke_ns = 0;
       const auto report_violation = [&](std::string_view problem) {
         context_.report_violation(
             "L10", fmt::format("the value {} of the counter at {} {}", value, offset_bytes, problem));
@@ -196,10 +230,38 @@ class CounterLoad final : public Extension {
     }
   }
 
+  // A write and the additions to its value are contiguous in any valid order. So of two such generations,
+  // only one can have an operation that ended before one of the other began.
+  void check_generations() {
+    std::deque<RecordedWrite> intervals = history_.writes;  // The last start and the first end.
+    for (const RecordedAddition& record : history_.additions) {
+      if (record.offset_bytes != kWrittenOffset || !record.success_ns) continue;
+      const uint64_t generation = record.addition.previous_value >> kGenerationShift;
+      if (generation >= intervals.size() || record.success_ns < history_.writes[generation].invoke_ns) {
+        return context_.report_violation(
+            "L10", fmt::format("an addition returns generation {} before its write", generation));
+      }
+      intervals[generation].invoke_ns = std::max(intervals[generation].invoke_ns, record.invoke_ns);
+      intervals[generation].success_ns = std::min(intervals[generation].success_ns, *record.success_ns);
+      context_.count_event("check.L10_after_write");
+    }
+    for (size_t first = 0; first < intervals.size(); ++first) {
+      for (size_t second = first + 1; second < intervals.size(); ++second) {
+        if (intervals[first].success_ns < intervals[second].invoke_ns &&
+            intervals[second].success_ns < intervals[first].invoke_ns) {
+          return context_.report_violation(
+              "L10",
+              fmt::format("the additions to generations {} and {} of the written counter have no valid order",
+                          first, second));
+        }
+      }
+    }
+  }
+
   RunContext& context_;
   Cluster& cluster_;
   FaultInjector& injector_;
-  std::deque<RecordedAddition> additions_;
+  CounterHistory history_;
   std::deque<AdderNode> nodes_;
 };
 

@@ -1,11 +1,40 @@
 #include "sim/drive_image.h"
 
 #include "manager/metadata/history_id.h"
+#include "sim_environment/stored_disk.h"
+#include "store/disk_format.h"
 #include "target/drive_records.h"
 #include "target/recovery/version_layers.h"
 
 namespace twinblock::sim {
 namespace {
+
+// See tests/fixtures/drives/write_simulator_images.cpp.
+constexpr SegmentId kImageSegment{GroupId{1'000'000}, 0, {}};
+
+const Disk& get_release_image(const Scenario& scenario) {
+  static std::map<std::pair<std::string, uint32_t>, std::shared_ptr<Disk>> images;
+  std::shared_ptr<Disk>& image = images[{scenario.drive_release, scenario.alignment_bytes}];
+  if (image == nullptr) {
+    Simulation simulation;
+    image =
+        load_stored_disk(simulation, simulation.add_process("loader"), "simulator-" + scenario.drive_release,
+                         fmt::format("sectors_{}", scenario.alignment_bytes));
+  }
+  return *image;
+}
+
+void write_identity(Disk& disk, const DriveIdentity& identity) {
+  Buffer bytes(kBlockSize);
+  for (size_t copy = 0; copy < store::Superblock::kCopyCount; ++copy) {
+    disk.read_bytes(copy * kBlockSize, bytes);
+    store::Superblock superblock = *store::decode_superblock(bytes);
+    superblock.drive_uuid = superblock.cluster_id = {};
+    std::ranges::copy(identity.drive_uuid, superblock.drive_uuid.begin());
+    std::ranges::copy(identity.cluster_id, superblock.cluster_id.begin());
+    disk.write_bytes(copy * kBlockSize, store::encode_superblock(superblock));
+  }
+}
 
 Task<std::map<Version, BlockRun>> read_stored_versions(BlockStore& store, BlockRange block,
                                                        VersionKind kind) {
@@ -36,6 +65,29 @@ class Inspection {
   DriveImage read_image(std::span<const BlockRange> blocks) {
     return simulation_.run_task(read_blocks(blocks));
   }
+
+  const Disk& format_copy(const DriveIdentity& identity, const StoreOptions& options) {
+    TWINBLOCK_CHECK(simulation_.run_task(format_drive(process_, *drive_, identity, options, false)).is_ok());
+    return *disk_;
+  }
+
+  // Returns no data after an error.
+  Buffer read_segment(const SegmentId& segment) {
+    const auto store = simulation_.run_task(open_block_store(process_, *drive_, {}));
+    Buffer data;
+    RunBuffer content;
+    for (uint32_t block = 0; store.is_ok(); block += kStripeUnitBlockCount) {
+      if (!simulation_
+               .run_task((*store)->read({segment, block, kStripeUnitBlockCount}, ReadMode::kData, content))
+               .is_ok())
+        return {};
+      if (content.data.empty()) break;
+      data.append(content.data);
+    }
+    return data;
+  }
+
+  uint64_t get_size_bytes() const { return drive_->get_size_bytes(); }
 
   uint64_t count_invalid_slots() {
     const auto store =
@@ -129,6 +181,22 @@ std::optional<uint64_t> find_map_page(const Disk& disk, const BlockRange& block)
 
 std::optional<uint64_t> find_block_data(const Disk& disk, const BlockRange& block) {
   return Inspection(disk, Disk::PowerLoss::kKeepAll).find_last_read_offset(block, ReadMode::kData);
+}
+
+void format_disk(Disk& disk, const DriveIdentity& identity, const Scenario& scenario) {
+  Inspection inspection(disk, Disk::PowerLoss::kKeepAll);
+  if (scenario.drive_release.empty() || inspection.get_size_bytes() != scenario.drive_size_bytes)
+    return disk.restore(inspection.format_copy(identity, scenario.store));
+  disk.restore(get_release_image(scenario));
+  write_identity(disk, identity);
+}
+
+bool has_image_blocks(const Disk& disk, const Scenario& scenario) {
+  const Buffer expected_data =
+      Inspection(get_release_image(scenario), Disk::PowerLoss::kKeepAll).read_segment(kImageSegment);
+  TWINBLOCK_CHECK(!expected_data.empty());
+  return std::ranges::equal(Inspection(disk, Disk::PowerLoss::kKeepAll).read_segment(kImageSegment),
+                            expected_data);
 }
 
 std::shared_ptr<Disk> copy_disk(const Disk& disk) {

@@ -42,6 +42,11 @@ std::optional<uint64_t> find_map_page(const Disk& disk, const BlockRange& block)
 // Precondition: `block` has intact data.
 std::optional<uint64_t> find_block_data(const Disk& disk, const BlockRange& block);
 
+// Gives a blank `disk` a new store, or the image of `scenario.drive_release` if it has that size.
+void format_disk(Disk& disk, const DriveIdentity& identity, const Scenario& scenario);
+// Whether `disk` has all blocks of that image. Precondition: it was formatted with one.
+bool has_image_blocks(const Disk& disk, const Scenario& scenario);
+
 // Unlike Disk::clone(), this draws no random number from `disk`.
 std::shared_ptr<Disk> copy_disk(const Disk& disk);
 

@@ -31,6 +31,8 @@ class Extension {
  public:
   virtual ~Extension() = default;
 
+  // The servers have started, and no virtual time has passed.
+  virtual void start_cluster() {}
   // The volumes of the scenario exist, and no fault has been injected.
   virtual void start_workload() {}
   // All faults have ended, but the cluster may still need time or an operator.
@@ -47,7 +49,8 @@ class Extension {
 struct ExtensionFault {
   const char* name;  // A value of --faults.
   void (*inject)(Extension&);
-  uint32_t weight = 1;  // The built-in faults have 1 to 5.
+  uint32_t weight = 1;           // The built-in faults have 1 to 5.
+  int min_scenario_version = 1;  // In earlier ones, only --faults selects it.
 };
 
 struct ExtensionType {

@@ -27,7 +27,7 @@ RunContext::RunContext(uint64_t seed, const RunOptions& run_options)
     : options(run_options),
       simulation(seed),
       random(simulation.get_random()()),
-      scenario(draw_scenario(random, options.destroys_data)),
+      scenario(draw_scenario(seed, random, options.destroys_data)),
       has_nodes_without_reservations_(seed % 2 == 1) {
   simulation_hooks = this;
   if (options.trace_level != spdlog::level::off) simulation.enable_trace(options.trace_level);

@@ -4,6 +4,8 @@
 
 #include <bit>
 
+#include "protocol/sector_size.h"
+
 namespace twinblock::sim {
 namespace {
 
@@ -25,6 +27,24 @@ history::WorkloadOptions draw_workload(Random& random) {
   return workload;
 }
 
+// Version 1 has the default of none of these settings.
+void draw_deployment(Random& random, Scenario& scenario) {
+  const bool has_all_defaults = draw_boolean(random);
+  const auto is_default = [&] { return has_all_defaults || draw_boolean(random); };
+  scenario.version = 2;
+  if (is_default()) scenario.groups_per_volume = 0;
+  scenario.has_drive_leases = is_default();
+  scenario.formats_blank_drives = !is_default();
+  for (VolumeScenario& volume : scenario.volumes) {
+    volume.sector_size_bytes = is_default() ? kDefaultSectorSizeBytes : kSectorSize;
+    if (!is_default()) volume.stripe_width = choose_value(random, {0, 1, 2, 5});
+    if (!is_default()) volume.affinity = choose_value(random, {"", "application"});
+  }
+  if (scenario.formats_blank_drives || scenario.has_small_drives || !draw_boolean(random, 0.15)) return;
+  scenario.drive_release = choose_value(random, {"1.1.0", "1.1.0", "1.2.0"});
+  scenario.drive_size_bytes = 8 << 20;  // That of the images.
+}
+
 }  // namespace
 
 Duration draw_duration(Random& random, Duration minimum, Duration maximum) {
@@ -34,7 +54,7 @@ Duration draw_duration(Random& random, Duration minimum, Duration maximum) {
   return limit - Duration(random.draw_below(limit.count() / 2));
 }
 
-Scenario draw_scenario(Random& random, bool destroys_data) {
+Scenario draw_scenario(uint64_t seed, Random& random, bool destroys_data) {
   Scenario scenario;
   scenario.manager_count = choose_value(random, {1, 1, 2, 3});
   scenario.target_count = choose_value(random, {2, 3, 3, 3, 4, 4, 5});
@@ -91,6 +111,7 @@ Scenario draw_scenario(Random& random, bool destroys_data) {
     scenario.workload.mix.write += 30;
     for (VolumeScenario& volume : scenario.volumes) volume.size_bytes = 2 << 20;
   }
+  if (seed >= kFirstSeedOfVersion2) draw_deployment(random, scenario);
   return scenario;
 }
 
@@ -104,6 +125,8 @@ std::string format_scenario(const Scenario& scenario) {
       to_seconds(scenario.io_timeout), scenario.fault_count,
       std::array{"no target", "target-1", "any target"}.at(static_cast<size_t>(scenario.damage_scope)));
   if (scenario.has_small_drives) text += "; the drives are too small";
+  if (scenario.has_drive_leases) text += "; drive leases";
+  if (!scenario.drive_release.empty()) text += "; drives of release " + scenario.drive_release;
   for (const VolumeScenario& volume : scenario.volumes) {
     text += fmt::format(
         "; {}: {} KiB, {} copies, {}", volume.name, volume.size_bytes >> 10, volume.copy_count,

@@ -30,6 +30,10 @@ inline double to_seconds(Duration duration) { return std::chrono::duration<doubl
 // Every order of magnitude between the limits is equally likely.
 Duration draw_duration(Random& random, Duration minimum, Duration maximum);
 
+// Earlier seeds have scenario version 1. It lacks the settings and faults of version 2, so that they keep
+// their runs.
+inline constexpr uint64_t kFirstSeedOfVersion2 = 100'000'000'000;
+
 // Which targets may suffer faults that destroy durable data.
 enum class DamageScope : uint8_t {
   kNone,
@@ -44,9 +48,13 @@ struct VolumeScenario {
   uint64_t size_bytes = 0;
   uint32_t copy_count = 2;
   VolumeUse use = VolumeUse::kShared;
+  uint32_t sector_size_bytes = 0;  // These are as in pb::CreateVolume.
+  uint32_t stripe_width = 0;
+  std::string affinity;
 };
 
 struct Scenario {
+  int version = 1;
   size_t manager_count = 1;
   size_t target_count = 3;
   size_t drives_per_target = 1;
@@ -69,7 +77,10 @@ struct Scenario {
   uint64_t drive_size_bytes = 0;
   uint32_t alignment_bytes = 512;
   StoreOptions store;
-  uint32_t groups_per_volume = 1;
+  uint32_t groups_per_volume = 1;  // 0 selects the default.
+  bool has_drive_leases = false;
+  bool formats_blank_drives = true;  // Otherwise an operator formats them before their target starts.
+  std::string drive_release;         // If set, that release has written the drives, and targets convert them.
   DamageScope damage_scope = DamageScope::kNone;
   size_t fault_count = 0;
   Duration max_fault_interval{};
@@ -83,7 +94,7 @@ struct Scenario {
   Duration get_request_time() const { return 4 * fabric.delay + disk_latency; }
 };
 
-Scenario draw_scenario(Random& random, bool destroys_data);
+Scenario draw_scenario(uint64_t seed, Random& random, bool destroys_data);
 std::string format_scenario(const Scenario& scenario);
 
 }  // namespace twinblock::sim

@@ -44,6 +44,7 @@ class RequestGenerator {
   }
 
   SectorRange trim_range(SectorRange range) {
+    if (!options_.has_partial_blocks) return range;
     const uint64_t head_count = random_.draw_below(kSectorCount);
     const uint64_t remaining_count = range.sector_count - head_count;
     return {range.first_sector + head_count,

@@ -28,6 +28,7 @@ struct WorkloadOptions {
   uint64_t hot_block_count = 8;
   double hot_fraction = 0.5;
   uint64_t max_request_block_count = 4;  // One request in eight covers several blocks.
+  bool has_partial_blocks = true;        // False rounds each request up to whole blocks.
   uint32_t queue_depth = 2;
   double requests_per_second = 0;  // 0 is unlimited.
 };

@@ -8,6 +8,7 @@
 #pragma once
 
 #include "frontend/resend/write_table.h"
+#include "protocol/sector_size.h"
 #include "sim/frontend/socket_table.h"
 
 namespace twinblock::sim {
@@ -108,6 +109,12 @@ class Host : public Attachment {
   bool is_export_working() const {
     return target_.observer.is_export_working(get_instance_id()) &&
            (!has_nvme_commands() || target_.observer.must_serve_nvme(get_instance_id()));
+  }
+  // The unit of its requests. A userspace NBD client does not follow the volume's sector size.
+  uint32_t get_sector_size_bytes() const {
+    return has_nvme_commands() || target_.is_kernel_device
+               ? decode_sector_size(target_.volume.sector_size_bytes())
+               : kSectorSize;
   }
   virtual bool is_connected() const = 0;
   // Whether the protocol has compare-and-write and reservations.

@@ -25,6 +25,7 @@ Task<> HostSession::run_burst() {
     workload.queue_depth = 3;
   }
   if (!host_.has_nvme_commands()) workload.mix.write += std::exchange(workload.mix.compare_and_write, 0);
+  workload.has_partial_blocks = host_.get_sector_size_bytes() < kBlockSize;
   history::StopSignal stop(process_);
   TaskScope requests(process_);
   requests.spawn(history::run_workload(attachment_, workload, stop));

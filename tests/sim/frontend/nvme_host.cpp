@@ -242,8 +242,8 @@ class NvmeHost final : public Host {
 
   Task<uint32_t> execute_compare_and_write(Queue queue, const HostRequest& request,
                                            RequestObserver observer) {
-    nvme::Command command =
-        make_sector_command(nvme::kCompare, request.ranges.front().offset_bytes, request.data.size());
+    nvme::Command command = make_sector_command(nvme::kCompare, request.ranges.front().offset_bytes,
+                                                request.data.size(), get_sector_size_bytes());
     command.flags = nvme::kFusedFirst;
     uint32_t compare_status = kConnectionLost;
     TaskScope compare(process_);
@@ -262,8 +262,8 @@ class NvmeHost final : public Host {
     std::vector<nvme::DatasetRange> ranges;
     ranges.reserve(request.ranges.size());
     for (const ByteRange& range : request.ranges) {
-      ranges.push_back({.sector_count = static_cast<uint32_t>(range.size_bytes / kSectorSize),
-                        .first_sector = range.offset_bytes / kSectorSize});
+      ranges.push_back({.sector_count = static_cast<uint32_t>(range.size_bytes / get_sector_size_bytes()),
+                        .first_sector = range.offset_bytes / get_sector_size_bytes()});
     }
     const nvme::Command command{.opcode = nvme::kDatasetManagement,
                                 .namespace_id = nvme::kNamespaceId,
@@ -281,8 +281,9 @@ class NvmeHost final : public Host {
     nvme::Opcode opcode = request.kind == OperationKind::kRead ? nvme::kRead : nvme::kWrite;
     if (request.kind == OperationKind::kDiscard) opcode = nvme::kWriteZeroes;
     const ByteRange range = request.ranges.front();
-    return execute_command(queue, make_sector_command(opcode, range.offset_bytes, range.size_bytes),
-                           io_timeout_, request.data, request.output);
+    return execute_command(
+        queue, make_sector_command(opcode, range.offset_bytes, range.size_bytes, get_sector_size_bytes()),
+        io_timeout_, request.data, request.output);
   }
 
   Task<std::optional<Status>> transmit_request(RequestPointer request) override {
