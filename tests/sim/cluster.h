@@ -25,7 +25,8 @@ class Node {
   bool is_destroyed = false;  // start() then does nothing.
 
   uint64_t get_start_count() const { return start_count_; }
-  std::optional<Duration> get_last_stop_time() const { return last_stop_time_; }
+  // When the program last stopped although it may have held a block lock.
+  std::optional<Duration> get_last_stop_time_with_lock() const { return last_stop_time_with_lock_; }
 
   // Both do nothing if the program is already in that state.
   void start();
@@ -43,7 +44,7 @@ class Node {
  private:
   bool is_running_ = false;
   uint64_t start_count_ = 0;
-  std::optional<Duration> last_stop_time_;
+  std::optional<Duration> last_stop_time_with_lock_;
 };
 
 class ManagerNode final : public Node {
@@ -128,6 +129,12 @@ class Cluster {
   Task<Result<pb::AdminReply>> call_admin(pb::AdminRequest request, Duration timeout = 30s);
   Result<pb::AdminReply> run_admin(const pb::AdminRequest& request, Duration timeout = 30s);
   Result<pb::AdminReply> show_volume(const std::string& name);
+  // Waits until the probations of evicted drives and the blocks of pairs of targets have ended.
+  Status wait_for_whole_pool();
+  // For a healed cluster. If it fails during such a probation or block, it is repeated after their end.
+  Result<pb::AdminReply> create_volume(const std::string& name, uint64_t size_bytes);
+  // Reads the metadata directly, which takes no virtual time.
+  std::vector<pb::VolumeState> list_stored_volumes() const;
   // Follows the documented procedure: does nothing unless the manager asks for it.
   Task<> recover_metadata(bool allows_missing_targets);
   // Polls the status until `condition` holds. Returns the last status as an error after `timeout`.

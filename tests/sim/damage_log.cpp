@@ -42,6 +42,8 @@ void DamageLog::record_committed_epochs() {
   for (const pb::StoredGroup& group : parse_groups(cluster_.metadata.content)) {
     const pb::GroupRecord& record = group.active();
     committed_records_[GroupId{record.group_id()}].try_emplace(Epoch{record.epoch()}, record);
+    commit_times_ns_.try_emplace({GroupId{record.group_id()}, Epoch{record.epoch()}},
+                                 context_.get_elapsed_time().count());
     // A fence commits its start before it sends the repair requests, which a crash can then prevent.
     const uint32_t unfenced_epoch =
         record.epoch() + (std::ranges::all_of(record.replicas(), is_in_sync) ? 0 : 1);
@@ -51,6 +53,11 @@ void DamageLog::record_committed_epochs() {
             Epoch{record.epoch()});
     }
   }
+}
+
+int64_t DamageLog::get_commit_time_ns(GroupId group_id, Epoch epoch) const {
+  const auto entry = commit_times_ns_.find({group_id, epoch});
+  return entry == commit_times_ns_.end() ? history::kNever : entry->second;
 }
 
 void DamageLog::add_to_working_set(const pb::VolumeRecord& volume) {
@@ -264,14 +271,15 @@ bool DamageLog::try_record_power_loss(const TargetNode& target) {
 void DamageLog::replace_metadata(MetadataContent content) {
   replaced_revision_ = std::max(replaced_revision_.value_or(0), get_stored_revision());
   is_metadata_restored_ = !content.empty();
+  replacement_time_ns_ = context_.get_elapsed_time().count();
   cluster_.metadata.content = std::move(content);
   for (Event& event : events_) event.witnessed_incarnation.reset();
   sealed_start_counts_.clear();
 }
 
 bool DamageLog::try_replace_metadata(MetadataContent content) {
-  auto state = std::tie(replaced_revision_, is_metadata_restored_, cluster_.metadata.content, events_,
-                        sealed_start_counts_);
+  auto state = std::tie(replaced_revision_, replacement_time_ns_, is_metadata_restored_,
+                        cluster_.metadata.content, events_, sealed_start_counts_);
   const auto previous_state = std::apply([](const auto&... values) { return std::tuple(values...); }, state);
   return try_change([&] { replace_metadata(std::move(content)); }, [&] { state = previous_state; });
 }

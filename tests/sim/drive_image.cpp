@@ -9,6 +9,7 @@
 namespace twinblock::sim {
 namespace {
 
+constexpr uint32_t kMaxVolumeBlockCount = 2048;  // Above that of any simulated volume.
 // See tests/fixtures/drives/write_simulator_images.cpp.
 constexpr SegmentId kImageSegment{GroupId{1'000'000}, 0, {}};
 
@@ -87,6 +88,20 @@ class Inspection {
     return data;
   }
 
+  bool has_unreadable_block(GroupId group_id) {
+    const auto store = simulation_.run_task(open_block_store(process_, *drive_, {}));
+    if (!store.is_ok()) return true;
+    RunBuffer content;
+    const auto is_unreadable = [](const BlockRun& run) {
+      return (run.flags & (kRunDamaged | kRunLost | kRunTorn)) != 0;
+    };
+    return std::ranges::any_of((*store)->list_segments(group_id), [&](const SegmentId& segment) {
+      const BlockRange range{segment, 0, kMaxVolumeBlockCount};
+      return !simulation_.run_task((*store)->read(range, ReadMode::kData, content)).is_ok() ||
+             std::ranges::any_of(content.runs, is_unreadable);
+    });
+  }
+
   uint64_t get_size_bytes() const { return drive_->get_size_bytes(); }
 
   uint64_t count_invalid_slots() {
@@ -123,8 +138,11 @@ class Inspection {
                      manager::get_history_id(records->highest_metadata_revision.term_id),
 
                      statistics.has_found_watermark};
-    for (const StoredReplica& replica : records->replicas)
-      image.installed_epochs[GroupId{replica.report.group_id()}] = Epoch{replica.report.installed_epoch()};
+    for (const StoredReplica& replica : records->replicas) {
+      const GroupId group_id{replica.report.group_id()};
+      image.installed_epochs[group_id] = Epoch{replica.report.installed_epoch()};
+      image.active_epochs[group_id] = Epoch{replica.report.active_record().epoch()};
+    }
     RunBuffer content;
     for (const BlockRange& block : blocks) {
       if (!(co_await (*store)->read(block, ReadMode::kData, content)).is_ok()) co_return DriveImage();
@@ -173,6 +191,10 @@ std::string read_drive_uuid(const Disk& disk, Disk::PowerLoss mode) {
 
 uint64_t count_invalid_slots(const Disk& disk) {
   return Inspection(disk, Disk::PowerLoss::kKeepAll).count_invalid_slots();
+}
+
+bool has_unreadable_block(const Disk& disk, GroupId group_id) {
+  return Inspection(disk, Disk::PowerLoss::kKeepAll).has_unreadable_block(group_id);
 }
 
 std::optional<uint64_t> find_map_page(const Disk& disk, const BlockRange& block) {

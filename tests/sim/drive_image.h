@@ -22,6 +22,7 @@ struct DriveImage {
   std::set<BlockRange> torn_suspect_blocks;  // Their torn version hides suspect previous content.
   std::map<BlockRange, LostBlock> lost_blocks;
   std::map<GroupId, Epoch> installed_epochs;
+  std::map<GroupId, Epoch> active_epochs;
   std::map<BlockRange, uint64_t> data_offsets;  // Of the blocks with intact data.
 
   // Empty if the metadata of `block` is unreadable.
@@ -37,6 +38,8 @@ DriveImage read_drive_image(const Disk& disk, std::span<const BlockRange> blocks
 std::string read_drive_uuid(const Disk& disk, Disk::PowerLoss mode = Disk::PowerLoss::kKeepAll);
 // How many slots have two references after the replay, or are free although they have one.
 uint64_t count_invalid_slots(const Disk& disk);
+// Whether any block of the group is lost or damaged, also outside the working set.
+bool has_unreadable_block(const Disk& disk, GroupId group_id);
 // The offset of the page that a metadata read of `block` loads, if there is one.
 std::optional<uint64_t> find_map_page(const Disk& disk, const BlockRange& block);
 // Precondition: `block` has intact data.

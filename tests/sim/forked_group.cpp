@@ -3,9 +3,12 @@
 //
 // The operator's statements are false here, so the fault follows the final reads and uses its own volume.
 // Each write fills the test block with the next generation number.
+#include <regex>
+#include <sstream>
+
 #include "base/checksum.h"
 #include "protocol/volume_layout.h"
-#include "sim/damage_log.h"
+#include "sim/divergence_oracle.h"
 #include "sim/extension.h"
 
 namespace twinblock::sim {
@@ -34,7 +37,10 @@ class ForkedGroup final : public Extension {
       return;
     for (ClientMachine& client : clients_) client.crash();
     process_ = &simulation_.add_process("forked-client", Role::kClient);
-    if (!write_first_history() || !write_second_history()) return;
+    Status status = write_first_history();
+    if (status.is_ok()) status = write_second_history();
+    if (!status.is_ok())
+      return context_.report_violation("healing", fmt::format("cannot fork a group: {}", status));
 
     spdlog::info("FAULT the targets of the first history return");
     context_.count_event("check.M6_fork");
@@ -76,10 +82,11 @@ class ForkedGroup final : public Extension {
     const auto node = create_client_node(*process_, process_->get_networks(),
                                          {process_->get_name(), list_manager_addresses(context_.scenario)});
     const auto attachment = simulation_.run_task(node->attach({.volume_name = kVolumeName, .preempt = true}));
+    may_be_attached_ |= !attachment.is_ok();
     if (!attachment.is_ok()) return attachment.get_status();
     const Status status =
         simulation_.run_task(is_write ? (*attachment)->write(0, content) : (*attachment)->read(0, content));
-    std::ignore = simulation_.run_task((*attachment)->detach());
+    may_be_attached_ |= !simulation_.run_task((*attachment)->detach()).is_ok();
     return status;
   }
 
@@ -146,9 +153,31 @@ class ForkedGroup final : public Extension {
     std::swap(served_, diverged_);
   }
 
+  void record_striped_volumes() {
+    for (const pb::VolumeState& state : cluster_.list_stored_volumes()) {
+      if (VolumeLayout(state.volume()).get_group_ids().size() > 1)
+        striped_volume_names_.insert(state.volume().name());
+    }
+  }
+
+  // A mixture needs two groups in one volume.
+  bool names_only_striped_volumes(const Status& status) {
+    record_striped_volumes();
+    static const std::regex kPattern(": ([^;]+); pass --accept-mixed-volumes");
+    const std::string message(status.get_message());
+    std::smatch match;
+    if (!std::regex_search(message, match, kPattern)) return false;
+    std::istringstream names(match[1]);
+    for (std::string name; std::getline(names >> std::ws, name, ',');) {
+      if (!striped_volume_names_.contains(name)) return false;
+    }
+    return true;
+  }
+
   void erase_metadata() {
     spdlog::info("FAULT the metadata is lost");
     if (!is_metadata_erased_) served_group_ = damage_.get_stored_group(block_.segment.group_id);
+    record_striped_volumes();
     is_metadata_erased_ = true;
     for (Node& manager : cluster_.managers) manager.crash();
     damage_.replace_metadata({});
@@ -182,12 +211,10 @@ class ForkedGroup final : public Extension {
   }
 
   // Leaves one former replica, on the only target of `diverged_`.
-  bool write_first_history() {
-    pb::AdminRequest request;
-    request.mutable_create_volume()->set_name(kVolumeName);
-    request.mutable_create_volume()->set_size_bytes(kVolumeSizeBytes);
-    const Result<pb::AdminReply> reply = cluster_.run_admin(request);
-    if (!reply.is_ok() || !write_generation().is_ok()) return false;
+  Status write_first_history() {
+    const Result<pb::AdminReply> reply = cluster_.create_volume(kVolumeName, kVolumeSizeBytes);
+    if (!reply.is_ok()) return reply.get_status();
+    TWINBLOCK_RETURN_IF_ERROR(write_generation());
     block_ = VolumeLayout(reply->volume().volume()).locate_blocks(0, 1);
     const pb::StoredGroup group = damage_.get_stored_group(block_.segment.group_id);
     for (TargetNode& target : cluster_.targets)
@@ -196,10 +223,10 @@ class ForkedGroup final : public Extension {
     spdlog::info("FAULT {} crashes, and misses the next write", diverged_.targets.front()->get_name());
     diverged_.targets.front()->crash();
     simulation_.run_for(draw_duration(random_, 10ms, 5s));
-    return write_generation().is_ok();
+    return write_generation();
   }
 
-  bool write_second_history() {
+  Status write_second_history() {
     spdlog::info("FAULT all other targets stop");
     for (TargetNode* target : served_.targets) draw_boolean(random_) ? target->crash() : target->lose_power();
     erase_metadata();
@@ -209,11 +236,11 @@ class ForkedGroup final : public Extension {
     for (TargetNode* target : served_.targets) target->start();
     pb::AdminRequest request;
     request.mutable_recover_metadata()->set_allow_missing_targets(true);
-    if (!cluster_.wait_for_status(requests_metadata_recovery, 30s).is_ok()) return false;
+    TWINBLOCK_RETURN_IF_ERROR(cluster_.wait_for_status(requests_metadata_recovery, 30s));
     simulation_.run_for(2s);
-    if (!run_command(request).is_ok()) return false;
+    TWINBLOCK_RETURN_IF_ERROR(run_command(request));
     is_metadata_erased_ = false;
-    return retry_with_statements([this] { return write_generation(); }, draw_boolean(random_)).is_ok();
+    return retry_with_statements([this] { return write_generation(); }, draw_boolean(random_));
   }
 
   void inject_fault() {
@@ -265,7 +292,11 @@ class ForkedGroup final : public Extension {
     pb::AdminRequest request;
     request.mutable_fence_node()->set_volume_name(kVolumeName);
     request.mutable_fence_node()->set_node_name(process_->get_name());
-    if (run_command(request).is_ok()) return;
+    const Status status = run_command(request);
+    if (status.is_ok()) return;
+    if (!needs_recovery())
+      return context_.report_violation(
+          "healing", fmt::format("a fence fails although no recovery is pending: {}", status));
     for (TargetNode* target : diverged_.targets) {
       target->crash();
       target->start();
@@ -289,13 +320,11 @@ class ForkedGroup final : public Extension {
       if (std::ranges::any_of(target->disks, has_replica)) recovery.add_set_aside(target->get_name());
     }
     Status status = run_command(request);
-    if (status.get_message().find("detach or fence") != std::string::npos) {
+    if (may_be_attached_ && status.get_message().find("detach or fence") != std::string::npos) {
       end_attachments();
       status = run_command(request);
     }
-    // A mixture needs two groups, so any other refusal is a violation.
-    if (damage_.get_active_records().size() > 1 &&
-        status.get_message().find("--accept-mixed-volumes") != std::string::npos) {
+    if (names_only_striped_volumes(status)) {
       recovery.set_accept_mixed_volumes(true);
       status = run_command(request);
     }
@@ -334,7 +363,7 @@ class ForkedGroup final : public Extension {
       return std::ranges::any_of(diverged_.copies, std::bind_front(&ForkedGroup::has_copy, this));
     };
     for (int attempt = 0; attempt < kMaxAttemptCount && has_any_copy(); ++attempt) {
-      if (run_command(request).get_message().find("--accept-data-loss") != std::string::npos)
+      if (check_deletion_refusal(context_, damage_, run_command(request)))
         request.mutable_delete_diverged_replicas()->set_accept_data_loss(true);
       simulation_.run_for(2s);
     }
@@ -359,7 +388,9 @@ class ForkedGroup final : public Extension {
   GroupHistory diverged_;
   pb::StoredGroup served_group_;  // Before the last loss of the metadata.
   ActiveRecords first_records_;   // Of the first history.
+  std::set<std::string> striped_volume_names_;
   uint8_t generation_count_ = 0;
+  bool may_be_attached_ = false;  // An attach or detach has failed.
   bool is_metadata_erased_ = false;
   bool is_volume_deleted_ = false;
 };

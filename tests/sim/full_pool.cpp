@@ -8,15 +8,6 @@ namespace {
 
 constexpr uint64_t kMaxDriveBytes = 8 << 20;
 constexpr uint64_t kVolumesPerDrive = 16;
-constexpr Duration kMaxProbationTime = 18min;
-
-bool is_whole_pool_usable(const pb::ClusterStatus& status) {
-  return std::ranges::none_of(status.problems(), [](const pb::Problem& problem) {
-    return problem.cause() == pb::PROBLEM_CAUSE_DRIVE_SLOW ||
-           problem.cause() == pb::PROBLEM_CAUSE_TARGET_QUARANTINED ||
-           problem.cause() == pb::PROBLEM_CAUSE_TARGET_LINK_FAILED;
-  });
-}
 
 class FullPool final : public Extension {
  public:
@@ -47,7 +38,7 @@ class FullPool final : public Extension {
   Status run_check(ClientNode& node) {
     step_ = "waiting until every drive and every pair of targets is usable";
     simulation_.run_for(5s);  // A report from the last fault can still evict a drive.
-    TWINBLOCK_RETURN_IF_ERROR(cluster_.wait_for_status(is_whole_pool_usable, kMaxProbationTime));
+    TWINBLOCK_RETURN_IF_ERROR(cluster_.wait_for_whole_pool());
     step_ = "deleting unknown volumes";
     TWINBLOCK_RETURN_IF_ERROR(delete_unknown_volumes());
     step_ = "filling the pool";

@@ -172,9 +172,35 @@ void LossOracle::record_blocks_corrupted_with_log(const pb::GroupRecord& record)
     const auto lacks_block = [&](const pb::Replica& replica) {
       return !is_in_sync(replica) || damage_.was_data_corrupted_with_log(replica.drive_uuid(), block);
     };
-    if (!record.replicas().empty() && std::ranges::all_of(record.replicas(), lacks_block))
-      blocks_corrupted_with_log_.insert(block);
+    if (!record.replicas().empty() && std::ranges::all_of(record.replicas(), lacks_block)) {
+      Corruption& corruption = blocks_corrupted_with_log_[block];
+      if (corruption.damage_count != damage_.get_damage_count())
+        corruption = {damage_.get_damage_count(), context_.get_elapsed_time().count()};
+    }
   }
+}
+
+void LossOracle::end_corruptions_with_log(const pb::GroupRecord& record) {
+  const GroupId group_id{record.group_id()};
+  for (auto& [block, corruption] : blocks_corrupted_with_log_) {
+    const auto has_block = [&](const pb::Replica& replica) {
+      return is_in_sync(replica) && !is_missing(group_id, replica) &&
+             damage_.get_image(*find_disk(replica)).is_intact(block);
+    };
+    if (block.segment.group_id == group_id && std::ranges::any_of(record.replicas(), has_block))
+      corruption.end_ns = std::min(corruption.end_ns, context_.get_elapsed_time().count());
+  }
+}
+
+// Whether `operation` began before the block was repaired or overwritten.
+bool LossOracle::is_corrupted_with_log(const history::Operation& operation, const BlockRange& block) const {
+  const auto entry = blocks_corrupted_with_log_.find(block);
+  if (entry == blocks_corrupted_with_log_.end() || entry->second.end_ns < operation.invoke_ns) return false;
+  return std::ranges::none_of(context_.get_operations(), [&](const history::Operation& other) {
+    return other.volume_id == operation.volume_id && other.block_index == operation.block_index &&
+           !needs_block_content(other) && other.outcome == history::Outcome::kOk &&
+           other.invoke_ns > entry->second.start_ns && other.response_ns < operation.invoke_ns;
+  });
 }
 
 void LossOracle::inspect_group(const pb::GroupRecord& record) {
@@ -191,6 +217,7 @@ void LossOracle::inspect_group(const pb::GroupRecord& record) {
   hidden_block_check_.inspect_record(record);
   lost_version_check_.inspect_record(record);
   record_repaired_blocks(record);
+  end_corruptions_with_log(record);
   std::vector<const Disk*> disks;
   bool are_all_damaged = true;
   bool has_faultless_drive = false;
@@ -282,7 +309,7 @@ bool LossOracle::may_fail_write(const history::Operation& operation, bool keeps_
   return may_be_refused(operation, block->segment.group_id) ||
          (needs_block_content(operation) &&
           (may_be_unreadable(*block) || may_await_repair(*block) || torn_blocks_.contains(*block) ||
-           blocks_corrupted_with_log_.contains(*block)));
+           is_corrupted_with_log(operation, *block)));
 }
 
 bool LossOracle::may_be_refused(const history::Operation& operation, GroupId group_id) const {

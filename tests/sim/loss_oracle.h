@@ -79,6 +79,11 @@ class LossOracle {
     uint32_t epoch = 0;
     int64_t time_ns = 0;
   };
+  struct Corruption {
+    size_t damage_count = 0;  // Of the damage log, at `start_ns`.
+    int64_t start_ns = 0;
+    int64_t end_ns = history::kNever;  // When an in_sync replica was found to have the block intact.
+  };
   struct SalvageSources {
     std::vector<std::pair<const Disk*, uint32_t>> syncing_disks;  // Each with its join epoch.
     // Each, with the earlier syncing replicas beside it, has all acknowledged writes that those above lack.
@@ -113,6 +118,8 @@ class LossOracle {
   bool may_have_undetected_damage(const pb::GroupRecord& record, const BlockRange& block, Version version);
   bool has_copied_damaged_drives(const pb::GroupRecord& record, const pb::Replica& replica) const;
   void record_blocks_corrupted_with_log(const pb::GroupRecord& record);
+  void end_corruptions_with_log(const pb::GroupRecord& record);
+  bool is_corrupted_with_log(const history::Operation& operation, const BlockRange& block) const;
   void inspect_group(const pb::GroupRecord& record);
 
   RunContext& context_;
@@ -131,7 +138,7 @@ class LossOracle {
   std::map<BlockRange, std::map<std::optional<Version>, std::set<std::string>>> damaged_blocks_;
   std::set<BlockRange> repaired_blocks_;  // Of `damaged_blocks_`: intact on an in_sync replica since then.
   std::set<BlockRange> torn_blocks_;
-  std::set<BlockRange> blocks_corrupted_with_log_;   // On every in_sync replica of one epoch.
+  std::map<BlockRange, Corruption> blocks_corrupted_with_log_;  // On every in_sync replica of one epoch.
   std::map<GroupId, int64_t> merge_end_times_ns_;    // Of the last merge; history::kNever until it ends.
   std::map<GroupId, EpochStart> last_epoch_starts_;  // Blocks become lost only at an epoch change.
   bool are_torn_blocks_allowed_ = false;

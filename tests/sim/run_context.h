@@ -34,6 +34,9 @@ struct Violation {
   std::string description;
 };
 
+// L9: 1.1 s of silence, the heartbeat that reports the lock, and an epoch change.
+inline constexpr Duration kMaxLockRevocationTime = 2s;
+
 using Counters = std::map<std::string, uint64_t, std::less<>>;
 
 // Moments at which a fault or a burst of requests is most likely to expose a race.
@@ -49,6 +52,12 @@ enum class Trigger : uint8_t {
   kCoverageMark
 };
 inline constexpr size_t kTriggerCount = 9;
+
+struct StoredAttachment {
+  std::string node_name;
+  std::set<uint64_t> concurrent_ids;  // Of the attachments that one commit has listed beside it.
+  int64_t end_ns = history::kNever;   // Of the commit that has removed it.
+};
 
 class RunContext final : public SimulationHooks, public history::Recorder {
  public:
@@ -76,10 +85,10 @@ class RunContext final : public SimulationHooks, public history::Recorder {
   Duration min_nvme_request_timeout{};
   std::function<void(const history::FenceEvent&)> fence_observer;
   std::map<std::pair<GroupId, VolumeId>, std::set<Epoch>> fence_repair_epochs;
-  // By volume id: the nodes that have had an attachment in the metadata.
-  std::map<uint64_t, std::set<std::string>> attached_node_names;
-  // The attachments that the metadata has listed beside an earlier one of their volume.
-  std::set<uint64_t> concurrent_attachment_ids;
+  // By volume id, then by attachment id: those that the metadata has listed.
+  std::map<uint64_t, std::map<uint64_t, StoredAttachment>> stored_attachments;
+  // By sender: the block locks that it has requested. Duration::max() until it sends the unlock.
+  std::map<const Process*, std::map<std::pair<AttachmentId, LockId>, Duration>> unlock_times;
   // Sees each data request other than a probe or settle, just before it is sent.
   std::function<void(const Process& source, const Process& destination)> request_observer;
 

@@ -5,7 +5,7 @@
 namespace twinblock::sim {
 
 struct RunnerOptions {
-  uint64_t first_seed = 1;
+  uint64_t first_seed = kFirstSeedOfVersion2;
   uint64_t seed_count = UINT64_MAX;
   double duration_seconds = 0;  // 0 is unlimited.
   size_t job_count = 1;

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "sim/loss_oracle.h"
+#include "sim/divergence_oracle.h"
 
 namespace twinblock::sim {
 
@@ -38,7 +38,8 @@ class SimulatedOperator {
   bool is_any_group_recovering() const;
   bool is_operator_salvage_running() const;
   bool needs_forced_recovery(const pb::ClusterStatus& status);
-  bool may_have_forked() const;
+  bool delete_diverged_replicas(const pb::ClusterStatus& status);
+  void check_recovery_times(const pb::ClusterStatus& status);
   bool is_explained(const pb::Problem& problem);
   std::set<std::string> list_restored_drives(const pb::ClusterStatus& status);
   std::set<std::string> list_drives_of_second_history();
@@ -49,6 +50,8 @@ class SimulatedOperator {
   Cluster& cluster_;
   DamageLog& damage_;
   LossOracle& oracle_;
+  DivergenceOracle divergence_oracle_{context_, cluster_, damage_, oracle_};
+  std::map<std::pair<GroupId, Epoch>, Duration> recovery_start_times_;
   std::set<std::string> restarted_paths_;
   bool has_erased_metadata_ = false;
   bool has_recovered_unknown_volumes_ = false;

@@ -1,6 +1,5 @@
 // Administrators create, rename, resize, delete and undelete volumes concurrently, and reuse each other's
 // names, while the other faults continue. Each volume must end with its last confirmed name and size.
-#include "manager/metadata/metadata_codec.h"
 #include "protocol/retention.h"
 #include "sim/fault_injector.h"
 
@@ -56,10 +55,11 @@ class VolumeNames final : public Extension {
   };
 
   VolumeState load_state(uint64_t volume_id) const {
-    const auto entry = cluster_.metadata.content.find(fmt::format("{}{}", manager::kVolumePrefix, volume_id));
-    pb::StoredVolume stored;
-    TWINBLOCK_CHECK(entry == cluster_.metadata.content.end() || stored.ParseFromString(entry->second));
-    return {stored.state().volume().name(), stored.state().volume().size_bytes()};
+    for (const pb::VolumeState& state : cluster_.list_stored_volumes()) {
+      if (state.volume().volume_id() == volume_id)
+        return {state.volume().name(), state.volume().size_bytes()};
+    }
+    return {};
   }
 
   // The lowest, so that a name is reused as soon as it is free.

@@ -151,6 +151,11 @@ void WireMonitor::observe_request(const Process& destination, const DataRequest&
   const Opcode opcode = request.header.opcode;
   resume_audit_.observe_request(request.header);
   if (opcode == Opcode::kToken) audit_.observe_token_request(request.header);
+  if (opcode == Opcode::kLock || opcode == Opcode::kUnlock) {
+    context_.unlock_times[context_.simulation.get_current_process()]
+                         [{request.header.attachment_id, request.header.lock_id}] =
+        opcode == Opcode::kLock ? Duration::max() : context_.get_elapsed_time();
+  }
   if (opcode == Opcode::kLock) {
     context_.fire_trigger(Trigger::kLock, &destination);
     audit_.observe_lock(request.header);

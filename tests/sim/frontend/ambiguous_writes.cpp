@@ -69,16 +69,22 @@ void AmbiguousWrites::remove_originals(const HostConnection& connection) {
                 [&](const Original& original) { return original.connection.get() == &connection; });
 }
 
-// The daemon cannot see what another attachment does, and the manager does not tell it when one ends.
-bool AmbiguousWrites::was_read_and_overwritten(const Original& original, const Host& host) const {
-  bool was_read = std::ranges::any_of(context_.get_attaches(), [&](const history::AttachEvent& attach) {
-    return attach.volume_id == original.volume_id && attach.attachment_id != to_integer(host.get_id());
+// The history lacks an attachment that the manager has committed, if its attach has not returned success. It
+// also lacks those that resume an export, which are no other attachments.
+bool AmbiguousWrites::has_other_attachment_since(const Original& original, const Host& host) const {
+  const uint64_t own_id = to_integer(host.get_id());
+  return std::ranges::any_of(context_.stored_attachments[original.volume_id], [&](const auto& entry) {
+    const auto& [id, attachment] = entry;
+    return id != own_id && attachment.end_ns >= original.start_ns &&
+           (attachment.node_name != daemon_process_.get_name() ||
+            attachment.concurrent_ids.contains(own_id) ||
+            std::ranges::count(context_.get_attaches(), id, &history::AttachEvent::attachment_id) > 0);
   });
-  // The history lacks an attachment that the manager has committed, if its attach has not returned success.
-  was_read |=
-      std::ranges::any_of(context_.attached_node_names[original.volume_id],
-                          [this](const std::string& name) { return name != daemon_process_.get_name(); });
-  was_read |= context_.concurrent_attachment_ids.contains(to_integer(host.get_id()));
+}
+
+// The daemon cannot see what another attachment does.
+bool AmbiguousWrites::was_read_and_overwritten(const Original& original, const Host& host) const {
+  bool was_read = has_other_attachment_since(original, host);
   // A metadata recovery skips attachment ids, because it cannot tell which of them were issued.
   was_read |= context_.has_any_marked_since("manager_metadata_recovered", original.start_ns);
   // The export of the original may have been shared although its successor is not.

@@ -50,6 +50,7 @@ class AmbiguousWrites {
   // Counts the closed connections of the machine, and the planned restarts of `connection`.
   size_t count_losses(const HostConnection& connection) const;
   static bool is_repeated_by(const Original& original, const HostRequest& request, const ByteRange& range);
+  bool has_other_attachment_since(const Original& original, const Host& host) const;
   bool was_read_and_overwritten(const Original& original, const Host& host) const;
 
   RunContext& context_;

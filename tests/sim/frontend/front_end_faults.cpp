@@ -1,5 +1,7 @@
 // In a share of the runs, clients are daemons with NBD and NVMe hosts. These faults then run beside those of
 // FaultInjector, and each hits a host that has requests in flight.
+#include <climits>
+
 #include "sim/fault_injector.h"
 #include "sim/frontend/front_end_machine.h"
 
@@ -9,6 +11,8 @@ namespace {
 using Side = HostConnection::Side;
 
 constexpr double kRunFraction = 0.25;
+// Only --faults selects it, together with a fault of a front end.
+constexpr const char* kRefusedRemovalFault = "refused_limit_removal";
 
 class FrontEndFaults final : public Extension {
  public:
@@ -35,26 +39,50 @@ class FrontEndFaults final : public Extension {
     if (selected_kinds_.empty()) return;
     context_.count_event("total.runs_with_front_ends");
     for (size_t index = 0; index < components_.clients.size(); ++index) {
-      if (index == 0 || draw_boolean(random_, 0.7))
+      if (index == 0 || refuses_limit_removal_ || draw_boolean(random_, 0.7))
         components_.clients[index].replace_program(machines_.emplace_back(components_, index));
     }
     injector_.spawn_admin_task(run_faults());
   }
 
   void stop_workload() override {
-    if (is_throttled_) limit_removal_.spawn(remove_iops_limit());
+    if (!is_throttled_) return;
+    if (refuses_limit_removal_) {
+      // The managers refuse each change until the operator has recovered the metadata.
+      spdlog::info("FAULT the metadata is lost");
+      for (Node& manager : components_.cluster.managers) manager.crash();
+      components_.damage.replace_metadata({});
+      for (Node& manager : components_.cluster.managers) manager.start();
+    }
+    limit_removal_.spawn(remove_iops_limit());
+    if (refuses_limit_removal_)
+      context_.simulation.run_until([this] { return removal_retry_count_ > 0; }, 60s);
+  }
+
+  void check_healthy_cluster() override {
+    if (!refuses_limit_removal_) return;
+    context_.simulation.run_until([this] { return limit_removal_.is_empty(); }, 10s);
+    const bool has_limit =
+        std::ranges::any_of(components_.cluster.list_stored_volumes(),
+                            [](const pb::VolumeState& state) { return state.volume().iops_limit() != 0; });
+    if (removal_retry_count_ == 0 || has_limit) {
+      context_.report_violation("limit_removal",
+                                fmt::format("after {} retries of its removal, the IOPS limit {}",
+                                            removal_retry_count_, has_limit ? "remains" : "is removed"));
+    }
   }
 
  private:
   // Under the limit, a large request may never complete within its host's timeout. The retry interval is
   // well below the minimum host timeout of 1 s, so the limit cannot fail two bursts in a healthy cluster.
   Task<> remove_iops_limit() {
-    while (!co_await set_iops_limit(0)) co_await sleep_for(process_, 100ms);
+    for (; !co_await set_iops_limit(0); ++removal_retry_count_) co_await sleep_for(process_, 100ms);
   }
 
   Task<> run_faults() {
     // The wait for a limit is no part of the IO timeout, so G5 does not apply under one.
-    is_throttled_ = machines_.size() == components_.clients.size() && draw_boolean(random_);
+    is_throttled_ =
+        machines_.size() == components_.clients.size() && (refuses_limit_removal_ || draw_boolean(random_));
     if (is_throttled_) {
       for (ClientMachine& client : components_.clients) client.add_excluded_time({}, Duration::max());
       co_await set_iops_limit(choose_value(random_, {10, 40}));
@@ -291,7 +319,9 @@ class FrontEndFaults final : public Extension {
   Process* preemptor_ = nullptr;
   std::vector<FaultKind> selected_kinds_;
   std::deque<FrontEndMachine> machines_;
+  bool refuses_limit_removal_ = context_.options.allowed_faults.contains(kRefusedRemovalFault);
   bool is_throttled_ = false;
+  size_t removal_retry_count_ = 0;
   TaskScope limit_removal_{process_};
 };
 
@@ -318,6 +348,8 @@ std::vector<ExtensionFault> list_faults() {
   std::vector<ExtensionFault> faults;
   for (const FrontEndFaults::FaultKind& kind : FrontEndFaults::get_fault_kinds())
     faults.push_back({.name = kind.name, .inject = nullptr, .weight = 0});
+  faults.push_back(
+      {.name = kRefusedRemovalFault, .inject = nullptr, .weight = 0, .min_scenario_version = INT_MAX});
   return faults;
 }
 

@@ -1,0 +1,34 @@
+// M6: decides whether the faults and the operator's statements explain what the manager says about diverged
+// replicas.
+#pragma once
+
+#include "sim/loss_oracle.h"
+
+namespace twinblock::sim {
+
+class DivergenceOracle {
+ public:
+  DivergenceOracle(RunContext& context, Cluster& cluster, DamageLog& damage, LossOracle& oracle)
+      : context_(context), cluster_(cluster), damage_(damage), oracle_(oracle) {}
+
+  // Call it before a salvage, acceptance or confirmation. One command may end all waits of `status`.
+  void record_statement(const pb::ClusterStatus& status);
+  // Whether each drive that `problem` names has missed an event that can fork one of its groups, and those
+  // are at least as many groups as it counts.
+  bool explains_divergence(const pb::Problem& problem);
+
+ private:
+  bool has_missed_fork(GroupId group_id, Epoch active_epoch);
+
+  RunContext& context_;
+  Cluster& cluster_;
+  DamageLog& damage_;
+  LossOracle& oracle_;
+  std::map<GroupId, int64_t> last_statement_times_ns_;
+};
+
+// Returns whether `status`, a result of `cluster delete-diverged-replicas`, asks for --accept-data-loss.
+// Reports a violation if the drives and targets contradict its reason.
+bool check_deletion_refusal(RunContext& context, DamageLog& damage, const Status& status);
+
+}  // namespace twinblock::sim
