@@ -7,6 +7,8 @@
 namespace twinblock {
 namespace {
 
+constexpr Duration kMaxSettleWait = 2s;  // After it, a waiting write fails with kNoSpace.
+
 struct Load {
   uint32_t segment_count = 0;
   uint32_t block_count = 0;  // Per segment.
@@ -15,7 +17,22 @@ struct Load {
   std::string error;
 };
 
-Task<> run_operations(BlockStore& store, Load& load, Random random) {
+// As a client does. Only an unsettled foreground write may be refused with kNotReady, and only while the
+// store still expects a settle.
+Task<Status> write_with_resends(Environment& environment, BlockStore& store, SegmentId segment,
+                                const WriteRequest& request, WriteClass write_class) {
+  const bool may_be_refused =
+      write_class == WriteClass::kForeground && request.runs[0].has_flag(kRunUnsettled);
+  for (TimePoint deadline = kNoDeadline;;) {
+    const Status status =
+        (co_await store.write(segment, to_span(request.runs), request.data, write_class)).get_status();
+    if (status.get_code() != ErrorCode::kNotReady || !may_be_refused || environment.get_time() > deadline)
+      co_return status;
+    deadline = std::min(deadline, environment.get_time() + kMaxSettleWait);
+  }
+}
+
+Task<> run_operations(Environment& environment, BlockStore& store, Load& load, Random random) {
   for (int count = 0; count < 60; ++count) {
     const uint32_t index = random.draw_below(load.segment_count);
     const SegmentId segment{GroupId{1}, index, LayerId{1 + index}};
@@ -32,11 +49,7 @@ Task<> run_operations(BlockStore& store, Load& load, Random random) {
       const WriteRequest request(block, 1 + random.draw_below(load.max_write_block_count),
                                  ++load.last_version, flags);
       const WriteClass write_class = draw_write_class(random);
-      // As a client does. A write that is refused for ever fails the test by its duration.
-      do {
-        status =
-            (co_await store.write(segment, to_span(request.runs), request.data, write_class)).get_status();
-      } while (status.get_code() == ErrorCode::kNotReady && write_class == WriteClass::kForeground);
+      status = co_await write_with_resends(environment, store, segment, request, write_class);
     }
     if (!status.is_ok() && status.get_code() != ErrorCode::kNoSpace) load.error = status.get_message();
   }
@@ -53,7 +66,7 @@ void run_overload(uint64_t seed) {
     harness.disk->faults.is_full = random.draw_below(4) == 0;
     TaskScope tasks(harness.process);
     for (uint64_t count = random.draw_below(12); count > 0; --count) {
-      tasks.spawn(run_operations(*harness.store, load, Random(random())));
+      tasks.spawn(run_operations(harness.process, *harness.store, load, Random(random())));
     }
     const bool is_interrupted = random.draw_below(4) == 0;
     const bool is_complete = harness.simulation.run_until(
