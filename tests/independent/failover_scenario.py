@@ -17,6 +17,8 @@ from recorder import VOLUME_SIZE
 SHARED_VOLUMES = {"shared": 2, "triple": 3}  # name: number of copies
 VOLUME_NAMES = [*SHARED_VOLUMES, "reserved", *(f"exclusive-{interface}" for interface in INTERFACES)]
 CLIENT_PAUSE_SECONDS = 30
+# The clients are paused during that step, and a recorder exits after 90 s without a reply.
+MAX_REBUILD_SECONDS = 45
 PREALLOCATED_TARGET_IDS = ("target-1", "target-2")
 
 
@@ -122,6 +124,7 @@ class FailoverScenario(RecordedCluster):
                 network.cut([cluster.get_host("target-3")], hosts, one_way)
                 time.sleep(4)
                 network.heal()
+        start = time.monotonic()
         with self.record_fault("replace the drive of target-4 by a blank drive"):
             cluster.kill("target-4")
             drive_path = cluster.get_drive_path("target-4")
@@ -130,6 +133,10 @@ class FailoverScenario(RecordedCluster):
             (config_path,) = drive_path.parent.glob("*.toml")
             cluster.run("drive", "format", drive_path, config=config_path, size=size_bytes)
             cluster.start()
+        duration_seconds = time.monotonic() - start
+        assert (
+            duration_seconds < MAX_REBUILD_SECONDS
+        ), f"the rebuild of target-4 took {duration_seconds:.1f} s"
 
     def pause_clients(self, node_names, seconds):
         pids, start = list(map(self.get_client_pid, node_names)), time.time()
