@@ -65,7 +65,7 @@ class VolumeNames final : public Extension {
   // The lowest, so that a name is reused as soon as it is free.
   std::string find_free_name() const {
     for (int index = 1;; ++index) {
-      const std::string name = fmt::format("named-{}", index);
+      std::string name = fmt::format("named-{}", index);
       if (std::ranges::none_of(volumes_, [&](const TrackedVolume& volume) {
             return volume.confirmed_state.name == name ||
                    volume.requested_state.value_or(VolumeState()).name == name;
