@@ -1,0 +1,54 @@
+# The shipped settings in the simulator, and checks that had been weakened
+
+A model read the changes to the tests between releases 1.1.0 and 1.2.0, and listed settings that no seed had and checks that could no longer fail.
+Another model made the changes below. Each mutation was a temporary edit of the product; `N` stands for seed 100,000,000,000 + N.
+
+## Settings and faults
+
+A new draw changes every run, and CI's seeds must keep theirs. So only seeds from 100,000,000,000 on have *scenario version 2*. Fourteen earlier
+seeds had the same execution hash before and after that commit. A flag was rejected, because a seed would then not replay without it.
+
+| Gap | Change | Mutation | First failure |
+|---|---|---|---|
+| No volume had 4,096-byte sectors. | Three of four have them, and NVMe hosts use them. | NVMe commands assume 512 bytes. | N = 1, G2 |
+| The stripe width was never the default. | It is in three of four; some volumes set a width or an affinity. | None. A run has twice as many epochs. | |
+| No drive had a lease, and targets formatted blank drives. | Three of four seeds have leases, and an operator who formats. | A target refuses its own lease. | N = 9, healing |
+| No drive was converted, or crashed after that. | One seed in ten starts from images of 1.1.0 or 1.2.0, with stops around the conversion and inside writes. | The conversion records no `converted_sequence`. | N = 131, G1 |
+| The log reader of earlier releases was not fuzzed. | Half of the inputs of `store_records_fuzzer` edit an image in format 1 or 2. | No bound on a record's size. | Out of memory within 25 s |
+| No rename or retention ran beside other faults. | The fault `volume_names`. | A rename is confirmed before the drives have it. | N = 250, command |
+| No write of a counter ran beside additions. | `counter_load` overwrites one, and checks the order of its generations. | The batch is chosen after the read, as in [the bug](../defects/addition-after-reset.md). | N = 2, L10 |
+
+The existing drive images have their blocks in group 1, which every cluster uses, so the simulator has its own. The blocks that an earlier release wrote
+therefore belong to no volume: they are moved by checkpoints and checked, but never overwritten or mirrored.
+
+## Checks
+
+| What passed wrongly | Now | Mutation | First failure |
+|---|---|---|---|
+| `forked_group` returned silently if a creation, write or forced recovery failed. | A `healing` violation. | A forced recovery is refused. | N = 2 |
+| It fenced and restarted targets on any request. | Only after a failed attach or detach; the restart only with a pending recovery. | `--set-aside` is refused for an ended attachment. | N = 63 |
+| It passed `--accept-mixed-volumes` if the cluster had two groups. | Only if each named volume has several. | The refusal names a volume of one group. | N = 3 |
+| It passed `--accept-data-loss` on any request, and the operator always did. | Only after a refusal that the drive images or the targets' incarnations confirm. | Every deletion is refused. | N = 181 |
+| The operator deleted any diverged replica after any replaced metadata or statement. | Each named drive must have missed such an event of one of its groups. | A replica that a complete recovery has left behind diverges. | N = 17 |
+| No seed refused the removal of the IOPS limit any more. | The fault `refused_limit_removal`, which needs a retry and its effect. | No retry. | Seed 3 |
+| The service check waited 10 s after any stop of a client. | 2 s, and only if the wire shows a lock. The fault `stopped_lock_holder` measures the revocation itself. | The holder must be silent for 3 s. | N = 2 |
+| Any earlier attachment excused the failure of a resend. | Only one that the metadata listed after the write began. | A peer that has detached still counts. | N = 510 |
+| A block that was corrupted together with the log excused failed partial writes for the rest of the run. | Until an `in_sync` replica has it intact, or a write of the whole block is acknowledged. | Not shown yet. | |
+| `r11_kept_versions` and `r11_mirrored_writes` were exempt from `--check-rules`. | They are disabled together. | That is the mutation. | Seed 38, G4 |
+| The operator accepted the wait `recovering` without a bound, and acted beside it. | It acts only after it, and 20 s in one epoch are a violation. | A merge starts after 30 s. | N = 3 |
+| `StoreSpaceProperty` resent any foreground write without a limit. | Only an unsettled one, for the 2 s in which the store expects a settle. | Writes are refused for 5 s. | The first run |
+| A failed independent run left no files, and its rebuild step had no limit. | Records and logs go to `build/independent-failures`. The step may take 45 s; it took under 12 s on a busy machine. | A limit of 0 s. | The step fails, and 50 files are kept. |
+
+The earlier [`failover` run](independent-check.md#a-paused-client-that-had-exited) stays untraced, because its files are gone.
+
+## Failing seeds
+
+`D` stands for `--destroy-data`. Each change to the product or the faults gives a seed another run.
+
+| Seed | Check | Cause | State |
+|---|---|---|---|
+| 2062, 2603, 5870, 26227, 30646 | healing | Mistake of the new check. The cluster was healthy, but two of three drives were on probation, so no volume could be created. | The creation is repeated after the probations, and must then succeed. |
+| N = 2876 and five others | startup | Mistake of the new fault. The status still showed the drives of a target that had lost power. | The run waits 2 s. |
+| N = 4476 | healing | The same cause, inferred from the trace: a target was still disconnected when the cluster was bootstrapped, and later could not vote. | The same. |
+| N = 1842 | G4 | Mistake of the oracle. An automatic salvage had committed its serving epoch, the metadata was lost before any replica activated it, and the other source was destroyed. The oracle still took that epoch's member for a complete replica. | It ignores an epoch that neither a replica nor the metadata has. |
+| N = 100082 D | healing | Product bug. An unacknowledged write rotted on a `syncing` replica, and the automatic salvage did not end although the complete replica had returned. | open |
