@@ -5,7 +5,6 @@ import time
 import nbd
 
 from drive_support import read_block
-from harness.known_issue import expect_defect, known_issue
 from harness.machine import wait_until
 from maintenance_support import list_replicas
 from map_damage_support import damage_map_page, find_damage
@@ -58,7 +57,6 @@ def count_unreadable_blocks(handle):
     return sum(read_block(handle, block) != make_block("data", block) for block in range(CHECKED_BLOCK_COUNT))
 
 
-@known_issue("a lower copy count deletes a replica whose mirrors have omitted data")
 def test_lower_copy_count_keeps_the_only_intact_copy(start_cluster):
     first, second, third = range(2, 10), range(12, 20), range(22, 30)
     cluster = start_with_omitted_data(
@@ -71,11 +69,9 @@ def test_lower_copy_count_keeps_the_only_intact_copy(start_cluster):
         cluster.run("volume", "update", "data", copies=2, check=False)
         time.sleep(3)
         unreadable_count = count_unreadable_blocks(handle)
-    with expect_defect():
-        assert unreadable_count == 0
+    assert unreadable_count == 0
 
 
-@known_issue("a full source fails the copy of its move, which then restarts")
 def test_move_to_a_new_target_ends(start_cluster):
     cluster = start_with_omitted_data(start_cluster, {"target-1": range(2, 14), "target-2": range(22, 34)})
     cluster.start(targets=3, **{**OPTIONS, "drive_size": "256M"})
@@ -89,5 +85,6 @@ def test_move_to_a_new_target_ends(start_cluster):
     deadline = time.monotonic() + 15
     while not has_moved() and time.monotonic() < deadline:
         time.sleep(0.2)
-    with expect_defect():
-        assert has_moved()
+    assert has_moved()
+    with open_volume(cluster, "data") as handle:
+        assert count_unreadable_blocks(handle) == 0

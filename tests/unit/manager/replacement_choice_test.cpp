@@ -85,8 +85,8 @@ class OmittedDataMoveTest : public LayoutFixture {
     }
     simulation.run_for(5s);
     ASSERT_GT(expect_admin("plan_rebalance {}").rebalance_plan().moves_size(), 0);
-    for (StubTarget& target : targets) {
-      StubDrive& drive = target.drives[0];
+    for (size_t index = 0; index < omitting_target_count_; ++index) {
+      StubDrive& drive = targets[index].drives[0];
       for (const auto& [group_id, replica] : drive.replicas) drive.omitted_data_group_ids.push_back(group_id);
     }
     simulation.run_for(5s);
@@ -94,6 +94,8 @@ class OmittedDataMoveTest : public LayoutFixture {
     start_task(call_admin(rebalance_command_));
     simulation.run_for(30s);
   }
+
+  size_t omitting_target_count_ = 2;
 
  private:
   const std::string rebalance_command_ = "rebalance {}";
@@ -104,6 +106,16 @@ TEST_F(OmittedDataMoveTest, NoReplicaLeavesBeforeItsCopy) {
     for (const pb::AdminReply reply = show_volume(name); const pb::GroupRecord& group : reply.groups())
       EXPECT_EQ(std::ranges::count_if(group.replicas(), is_in_sync), 2);
   }
+}
+
+class OneOmittingTargetTest : public OmittedDataMoveTest {
+ protected:
+  OneOmittingTargetTest() { omitting_target_count_ = 1; }
+};
+
+TEST_F(OneOmittingTargetTest, OnlyTheReplicasThatLackDataMoveToTheNewDrive) {
+  EXPECT_FALSE(targets[0].drives[1].replicas.empty());
+  EXPECT_TRUE(targets[1].drives[1].replicas.empty());
 }
 
 using KnownIssueOfOmittedData = OmittedDataMoveTest;
