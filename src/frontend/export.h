@@ -89,7 +89,7 @@ class Export {
   Status check_range(uint64_t offset_bytes, uint64_t size_bytes) const;
 
   Task<Status> flush();
-  // Without `approve`, nothing limits how late the command can start.
+  // See Attachment::change_approved_reservation() for `approve`.
   Task<Result<pb::Reservation>> change_reservation(pb::ReservationRequest request,
                                                    ReservationApproval approve = {});
   // As in Attachment.

@@ -60,7 +60,10 @@ class VolumeAttachment final : public Attachment {
   Task<Status> flush() override { return control_.flush(); }
   Task<Status> check_attachment() override { return control_.check_attachment(); }
   Task<Result<pb::Reservation>> change_reservation(pb::ReservationRequest request) override {
-    return control_.change_reservation(std::move(request), {});
+    if (request.action() == pb::RESERVATION_ACTION_REPORT)
+      return control_.change_reservation(std::move(request), {});
+    // Its caller abandons it by a cancellation or its timeout.
+    return control_.change_reservation(std::move(request), [this] { return flush(); });
   }
   Task<Result<pb::Reservation>> change_approved_reservation(pb::ReservationRequest request,
                                                             ReservationApproval approve) override {

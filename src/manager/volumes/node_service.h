@@ -57,7 +57,6 @@ class NodeService {
   // The attachment that an earlier copy of `request` has created, or null.
   Attachment* find_attach_result(const Node& node, const pb::AttachRequest& request);
   pb::LeaderTime get_leader_time();
-  bool has_expired(const pb::LeaderTime& deadline);
   bool has_preemption_expired(const pb::AttachRequest& request);
   // Undecided while a conflicting attachment may be silent, unless `is_last_attempt`.
   Result<AttachAttempt> try_attach(SessionId session_id, const pb::AttachRequest& request,

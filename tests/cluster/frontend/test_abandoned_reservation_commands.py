@@ -5,7 +5,6 @@ import time
 
 import pytest
 
-from harness.known_issue import expect_defect, known_issue
 from library_support import PREEMPT_AND_ABORT, REGISTER
 from nvme_queue_support import connect_queues, serve_nvme
 
@@ -15,7 +14,6 @@ HOST_KEY, SURVIVOR_KEY = 1, 2
 OLD_BLOCK, NEW_BLOCK = b"o" * 4096, b"n" * 4096
 
 
-@known_issue("a reservation command of a closed controller still runs")
 @pytest.mark.parametrize("fault", ["pause", "cut"])
 def test_register_that_failed_before_a_preemption_does_not_undo_it(cluster, open_node, fault):
     cluster.create_volume("volume", "16M", fence_timeout="5m")
@@ -43,5 +41,4 @@ def test_register_that_failed_before_a_preemption_does_not_undo_it(cluster, open
     # The reply to a Reservation Report follows the node's earlier messages to the manager.
     assert queue.execute_command(0x0E, (63, 1, 0), read_size=256)[0] == "ok"
     queue.write(0, OLD_BLOCK)  # A write that has waited in the host's queue.
-    with expect_defect():
-        assert survivor.read_block() == NEW_BLOCK
+    assert survivor.read_block() == NEW_BLOCK
