@@ -8,7 +8,7 @@
 
 **Fix.** Such a peer counts as Linux if `/sys/block/nbd*/pid` has its process id. That also corrects a connection that 1.2.0 has inherited.
 
-**Not fixed.** `nbd-client -nonetlink`, whose child starts the device, so that nothing links the device to the peer. `tests/guest/test_upgraded_nbd_client.py` is its expected failure.
+`nbd-client -nonetlink`, whose child starts the device, has [a later fix](nbd-client-without-netlink-counted-as-nbdkit.md).
 
 **Cost.** None.
 

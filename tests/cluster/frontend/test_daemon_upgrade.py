@@ -207,7 +207,11 @@ def test_running_export_keeps_the_empty_name_until_its_end(cluster, restart_kind
         connect_nbd(daemon.get_uri(""))
 
 
-def test_connection_that_an_exited_nbd_client_has_given_to_the_kernel_stays_direct(cluster, exit_stack):
+@pytest.mark.parametrize("uses_netlink", [True, False])
+def test_connection_that_an_exited_nbd_client_has_given_to_the_kernel_stays_direct(
+    cluster, exit_stack, uses_netlink
+):
+    """Without netlink, another process starts the device and keeps the socket open."""
     daemon = Daemon(cluster)
     daemon.attach("first")
 
@@ -220,7 +224,7 @@ def test_connection_that_an_exited_nbd_client_has_given_to_the_kernel_stays_dire
         run_program("mount", "-t", "tmpfs", "tmpfs", "/sys/block")
         exit_stack.callback(run_program, "umount", "/sys/block")
         Path("/sys/block/nbd0").mkdir()
-        Path("/sys/block/nbd0/pid").write_text(f"{child.pid}\n")
+        Path("/sys/block/nbd0/pid").write_text(f"{child.pid if uses_netlink else os.getpid()}\n")
 
     client = PipelinedNbdClient(daemon.socket_path, "first", connect=connect_as_nbd_client)
     upgrade_daemon(daemon, "planned")
