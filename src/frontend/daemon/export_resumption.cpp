@@ -7,6 +7,7 @@
 
 #include "base/check.h"
 #include "frontend/daemon/export_registry.h"
+#include "frontend/daemon/saved_state.h"
 #include "frontend/nbd/nbd_connection.h"
 
 namespace twinblock {
@@ -23,7 +24,6 @@ constexpr Duration kResumePollInterval = 2ms;
 // A planned restart is refused while a request with an extended timeout takes longer.
 constexpr Duration kMaxLatencyForRestart = 5s;
 constexpr Duration kSaveRetryDelay = 1s;
-constexpr uint32_t kFirstVersionWithLocalClients = 4;
 // Longer than the classification of a peer that release 1.1.0 has left unclassified.
 constexpr Duration kClassificationTimeout = 5s;
 constexpr Duration kClassificationPollInterval = 100ms;

@@ -13,6 +13,7 @@ namespace twinblock {
 
 // frontend.proto marks the fields that each version has added.
 constexpr uint32_t kDaemonStateVersion = 4;
+constexpr uint32_t kFirstVersionWithLocalClients = 4;
 
 // $TWINBLOCK_STATE_DIRECTORY; else /run/twinblock for root, and $XDG_RUNTIME_DIR/twinblock for others.
 std::filesystem::path get_default_state_directory();

@@ -73,6 +73,17 @@ void remove_nbd_clients(const DaemonOptions& options, DaemonPlatform& platform, 
   }
 }
 
+// Releases 1.1.0 and 1.2.0 did not record whether a relay has connected, so only the operator knows.
+void mark_declared_clients_local(const DaemonOptions& options, pb::DaemonState& state) {
+  if (options.nbd_peer_policy != NbdPeerPolicy::kDirect ||
+      state.format_version() >= kFirstVersionWithLocalClients)
+    return;
+  for (auto& [name, restriction] : *state.mutable_nbd_name_restrictions())
+    restriction.set_has_only_local_clients(true);
+  for (pb::ExportRecord& record : *state.mutable_exports())
+    record.set_has_only_local_clients(record.nvme_host_ids().empty());
+}
+
 // Connections are not saved, so a crash may have interrupted a client of any export.
 void mark_nbd_clients_interrupted(pb::DaemonState& state) {
   if (state.nbd_socket_path().empty()) return;
@@ -111,6 +122,7 @@ Result<std::filesystem::path> create_socket_state_directory(const std::string& s
 
 Status select_resumed_state(const DaemonOptions& options, DaemonPlatform& platform, pb::DaemonState& state) {
   if (!state.is_drained()) {
+    mark_declared_clients_local(options, state);
     if (is_rule_enabled(ProtocolRule::kF3SocketOwner))
       TWINBLOCK_RETURN_IF_ERROR(check_socket_owner(options, platform, state));
     if (!options.forgets_nbd_clients) TWINBLOCK_RETURN_IF_ERROR(platform.load_remote_restrictions(state));
