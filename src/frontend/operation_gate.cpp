@@ -64,7 +64,9 @@ OperationGate::Operations OperationGate::find_conflicts(const Operation& operati
   for (auto other = range_index_.lower_bound(range.offset_bytes -
                                              std::min(range.offset_bytes, max_indexed_size_bytes_));
        other != range_index_.end() && other->range_.offset_bytes < range.get_end(); ++other) {
-    if (other->range_.get_end() > range.offset_bytes &&
+    const bool is_shared = operation.sharing_key_.owner != nullptr &&
+                           other->sharing_key_ == operation.sharing_key_ && other->range_ == range;
+    if (other->range_.get_end() > range.offset_bytes && !is_shared &&
         (operation.mode_ == Mode::kAlone || other->mode_ == Mode::kAlone))
       conflicts.push_back(&*other);
   }

@@ -17,11 +17,21 @@ class OperationGate {
   // By default. With an extended timeout, an operation that takes longer is stalled.
   static constexpr Duration kRequestTimeout = get_expiry_delay(kDefaultIoTimeout);
 
+  // Operations that run alone in the same range do not wait for each other if they have the same one of
+  // these.
+  struct SharingKey {
+    const void* owner = nullptr;  // Null shares with none.
+    uint64_t content_id = 0;
+
+    bool operator==(const SharingKey&) const = default;
+  };
+
   // One read or write, from its arrival to its completion or cancellation.
   class Operation : public AutoUnlinkHook, public RangeHook {
    public:
-    Operation(OperationGate& gate, Mode mode, const ByteRange& range)
-        : gate_(gate), mode_(mode), range_(range), start_(gate.environment_) {
+    Operation(OperationGate& gate, Mode mode, const ByteRange& range) : Operation(gate, mode, range, {}) {}
+    Operation(OperationGate& gate, Mode mode, const ByteRange& range, const SharingKey& sharing_key)
+        : gate_(gate), mode_(mode), range_(range), sharing_key_(sharing_key), start_(gate.environment_) {
       enter_gate();
     }
     Operation(const Operation&) = delete;
@@ -46,6 +56,7 @@ class OperationGate {
     OperationGate& gate_;
     Mode mode_;
     ByteRange range_;
+    SharingKey sharing_key_;
     TimePoint arrival_time_ = gate_.attachment_.get_running_time(gate_.environment_);
     uint64_t arrival_sequence_ = 0;
     uint64_t start_sequence_ = 0;

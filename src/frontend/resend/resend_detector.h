@@ -13,6 +13,7 @@
 // for the sessions that may still be resending. Only Linux and QEMU are known to finish that within a window.
 //
 // A resend runs alone in its range, so that no read or write changes these facts after they were checked.
+// Only equal resends of its session may run beside it.
 #pragma once
 
 #include "frontend/export_write.h"
