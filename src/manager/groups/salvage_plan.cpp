@@ -52,9 +52,8 @@ void plan_salvage(EpochDraft& draft) {
       add_salvage_source(draft, *assignment);
   }
   // The destination of an automatic salvage lacks only the latest writes, which may fit on a nearly full
-  // drive.
-  if (draft.record.is_automatic_salvage() && !is_map_repair(draft.record) &&
-      !draft.group.is_out_of_space(*draft.current_assignments.front()))
+  // drive. In a map repair, only that replica may mark the blocks that no source has.
+  if (draft.record.is_automatic_salvage() && !draft.group.is_out_of_space(*draft.current_assignments.front()))
     return;
   // The first replica stores the result. If nothing is left, a blank one marks every block as lost, which
   // makes the volume writable again.

@@ -5,7 +5,6 @@ import pytest
 
 from drive_support import read_block
 from frontend_support import connect_nbd
-from harness.known_issue import expect_defect, known_issue
 from harness.machine import wait_until
 from maintenance_support import VOLUME_BYTES, start_targets
 from map_damage_support import LAST_BLOCK, damage_map_page, find_damage
@@ -28,7 +27,6 @@ def start_with_full_mirrors(start_cluster):
     return cluster
 
 
-@known_issue("an interrupted map repair on full drives can wait for an operator", is_strict=False)
 def test_other_pages_are_readable_after_an_interrupted_map_repair(start_cluster):
     cluster = start_with_full_mirrors(start_cluster)
     cluster.run("target", "stop", "target-1")
@@ -43,5 +41,4 @@ def test_other_pages_are_readable_after_an_interrupted_map_repair(start_cluster)
     cluster.network.heal()
     start_targets(cluster, "target-1")
     handle = connect_nbd(cluster.serve("data", mode="read-only").get_uri())
-    with expect_defect():
-        assert read_block(handle, LAST_BLOCK) == make_block("data", LAST_BLOCK)
+    assert read_block(handle, LAST_BLOCK) == make_block("data", LAST_BLOCK)
