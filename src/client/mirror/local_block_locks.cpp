@@ -5,6 +5,8 @@
 namespace twinblock {
 namespace {
 
+constexpr Duration kMaxYieldedTime = 1s;
+
 uint32_t get_sector_mask(const BlockUpdate& update) {
   return ((1U << update.data.size() / kSectorSize) - 1) << update.offset_bytes / kSectorSize;
 }
@@ -34,8 +36,26 @@ LocalBlockLocks::Lock::Lock(LocalBlockLocks& table, const IoContext& io, const B
 
 LocalBlockLocks::Lock::~Lock() {
   const std::lock_guard guard(table_.mutex_);
+  if (!is_linked()) return;
+  if (is_exclusive_ && is_granted()) {
+    const TimePoint now = io_.get_environment().get_time();
+    table_.min_remaining_time_ = grant_time_ && now >= io_.get_deadline()
+                                     ? std::min(2 * (now - *grant_time_), kMaxYieldedTime)
+                                     : Duration();
+  }
+  release();
+}
+
+void LocalBlockLocks::Lock::release() {
   if (table_.exclusive_count_ > 0) grant_later_locks();
   unlink();
+}
+
+bool LocalBlockLocks::Lock::is_too_late() const {
+  return is_exclusive_ && !is_update_complete_ &&
+         io_.get_deadline() < *grant_time_ + table_.min_remaining_time_ &&
+         std::any_of(std::next(table_.locks_.iterator_to(*this)), table_.locks_.cend(),
+                     [this](const Lock& later) { return later.blocker_ == this; });
 }
 
 void LocalBlockLocks::Lock::grant_later_locks() {
@@ -95,17 +115,23 @@ void LocalBlockLocks::Lock::complete_merged_updates() {
 }
 
 Task<Status> LocalBlockLocks::Lock::wait_for_grant() {
-  if (const PostFunction& post = io_.get_requester().post; post && !is_granted()) {
+  if (is_granted()) co_return Status();
+  if (const PostFunction& post = io_.get_requester().post) {
     const std::lock_guard guard(table_.mutex_);
     mailbox_.emplace(post);
   }
-  while (!is_granted()) {
+  for (;;) {
+    if (is_granted() && !grant_time_) {
+      const std::lock_guard guard(table_.mutex_);
+      grant_time_ = io_.get_environment().get_time();
+      if (!is_too_late()) co_return Status();
+      release();
+    }
     TWINBLOCK_CO_RETURN_IF_ERROR(io_.get_requester().fence_status);
     if (io_.has_expired())
       co_return Status(ErrorCode::kTimeout, "IO timed out behind a write to the same block");
     co_await grant_.wait(io_.get_deadline());
   }
-  co_return Status();
 }
 
 }  // namespace twinblock

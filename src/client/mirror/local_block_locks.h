@@ -47,6 +47,8 @@ class LocalBlockLocks {
       return &io_.get_requester() == &other.io_.get_requester();
     }
     const Lock* find_blocker_before(const Lock& end) const;
+    void release();
+    bool is_too_late() const;
     void grant_later_locks();
     void notify_waiter(Lock& waiter) const;
 
@@ -57,7 +59,8 @@ class LocalBlockLocks {
     std::atomic<const Lock*> blocker_ = nullptr;  // The last earlier lock that conflicts.
     bool is_update_complete_ = false;
     const BlockUpdate* update_;
-    uint64_t merge_id_ = 0;  // Equal for the updates of one write.
+    uint64_t merge_id_ = 0;                // Equal for the updates of one write.
+    std::optional<TimePoint> grant_time_;  // Set if it had to wait.
     WaitQueue grant_;
     std::optional<Mailbox> mailbox_;  // From the first wait on a node with queues.
   };
@@ -67,6 +70,9 @@ class LocalBlockLocks {
   IntrusiveList<Lock> locks_;
   int exclusive_count_ = 0;
   uint64_t last_merge_id_ = 0;
+  // After an outage, the oldest waiter always expires during its write. While holders time out, this grows,
+  // and a waiter with less time left yields to later ones.
+  Duration min_remaining_time_{};
 };
 
 }  // namespace twinblock
