@@ -321,8 +321,11 @@ Task<Status> AttachmentControl::check_attachment() {
 Task<Result<pb::Reservation>> AttachmentControl::change_reservation(pb::ReservationRequest request,
                                                                     ReservationApproval approve) {
   const TimePoint deadline = environment_.get_time() + std::min(attach_timeout_, kMaxManagerCallTimeout);
-  const Semaphore::Permit permit = co_await reservation_permits_.acquire(1, deadline);
+  Semaphore::Permit permit = co_await reservation_window_.acquire_permit(deadline);
   if (!permit) co_return Status(ErrorCode::kTimeout, "the reservation command timed out behind earlier ones");
+  std::optional<ReservationWindow::PendingChange> change;
+  if (request.action() != pb::RESERVATION_ACTION_REPORT)
+    change.emplace(reservation_window_, std::move(permit));
   if (!is_detaching_ || request.action() != pb::RESERVATION_ACTION_REPORT)
     TWINBLOCK_CO_RETURN_IF_ERROR(co_await flush());
   request.set_attachment_id(to_integer(get_id()));

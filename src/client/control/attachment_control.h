@@ -9,6 +9,7 @@
 #include "client/control/client_node.h"
 #include "client/control/load_meter.h"
 #include "client/control/node_services.h"
+#include "client/control/reservation_window.h"
 #include "client/io/volume_limits.h"
 #include "client/mirror/group_channel.h"
 #include "client/queues/shared_attachment.h"
@@ -159,7 +160,7 @@ class AttachmentControl {
   std::optional<WriteAccess> manager_access_;  // From state_.
   bool has_unconfirmed_access_ = false;
   boost::container::flat_set<GroupId> resumed_group_ids_;  // They admit IO while is_awaiting_fence_.
-  Semaphore reservation_permits_{environment_, kMaxPendingReservationCommandCount};
+  ReservationWindow reservation_window_{environment_, kMaxPendingReservationCommandCount};
   std::function<void()> on_io_stopped_;
   std::function<void()> change_callback_;
   Callback change_notification_{[this] { notify_change(); }};

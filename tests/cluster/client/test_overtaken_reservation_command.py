@@ -3,7 +3,6 @@
 import struct
 from concurrent.futures import ThreadPoolExecutor
 
-from harness.known_issue import expect_defect, known_issue
 from harness.machine import wait_until
 from library_support import PREEMPT_AND_ABORT, REGISTER, REPLACE, WRITE_EXCLUSIVE
 
@@ -12,7 +11,6 @@ OLD_KEY, NEW_KEY, PEER_KEY, UNUSED_KEY = 1, 2, 3, 4
 STORED_IDEMPOTENCY_KEY_COUNT = 4
 
 
-@known_issue("later commands evict the idempotency key of a pending one")
 def test_overtaken_command_acts_once(cluster, open_node):
     cluster.create_volume("data", "16M", fence_timeout="5m")
     volume = open_node("survivor").attach_volume("data")
@@ -36,5 +34,4 @@ def test_overtaken_command_acts_once(cluster, open_node):
         cluster.kill("manager-1")
         cluster.network.heal()
         cluster.start()
-    with expect_defect():
-        assert replacement.result() == "OK"
+    assert replacement.result() == "OK"
