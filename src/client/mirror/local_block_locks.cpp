@@ -54,8 +54,9 @@ void LocalBlockLocks::Lock::release() {
 bool LocalBlockLocks::Lock::is_too_late() const {
   return is_exclusive_ && !is_update_complete_ &&
          io_.get_deadline() < *grant_time_ + table_.min_remaining_time_ &&
-         std::any_of(std::next(table_.locks_.iterator_to(*this)), table_.locks_.cend(),
-                     [this](const Lock& later) { return later.blocker_ == this; });
+         std::any_of(
+             std::next(table_.locks_.iterator_to(*this)), table_.locks_.cend(),
+             [this](const Lock& later) { return later.blocker_ == this; });
 }
 
 void LocalBlockLocks::Lock::grant_later_locks() {
