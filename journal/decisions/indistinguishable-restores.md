@@ -10,7 +10,6 @@ state, so no rule can treat them differently.
 | Faulty history | Harmless history | Expected failure |
 |---|---|---|
 | A write is acknowledged, and its node ends. All its replicas reboot with images from before it, which are no older than the metadata. | They lose power before the write is sent. | `test_restored_mirrors_without_witnesses_return_no_old_data` |
-| The same, but a former replica has the write, unsettled, from its first attempt, and returns after their merge. | The node ends before it resends the write, and the members lose power. | `test_write_of_a_former_replica_that_returns_late_is_not_replaced_by_old_data` |
 | The metadata and all targets that it lists are restored to one moment. Newer targets are absent, and no node runs. | The site loses power before those targets are added. | `test_restored_metadata_with_all_its_targets_returns_no_old_data` |
 | Exact clones of all members have the addresses and hardware ids of their originals, which are partitioned off with their nodes. | The originals reboot. | `KnownIssueOfClones` |
 
@@ -23,9 +22,9 @@ Recording more beforehand cannot close one either. Each place for a record is of
 |---|---|
 | The restored or cloned machines | The record is restored or cloned with them. |
 | A node, or a target that the restored metadata does not list | The faulty history has it switched off. A wait for it contradicts the premise, because in the harmless history it may be off or may not exist. |
-| A further server that every start requires | It narrows the row to restores that include that server. For the first two rows it would have to store each write's commit before the acknowledgement. |
+| A further server that every start requires | It narrows the row to restores that include that server. For the first row it would have to store each write's commit before the acknowledgement. |
 
-Nothing is proved about the time after new evidence arrives. If the newer targets of the third row return, the manager stops leading, and
+Nothing is proved about the time after new evidence arrives. If the newer targets of the second row return, the manager stops leading, and
 [their data is kept](../defects/recovery.md#a-recovery-preferred-restored-data-to-that-of-the-newer-targets).
 
 ## What is a choice
@@ -39,10 +38,8 @@ cannot both hold there:
 Twinblock keeps the second. Release 1.0.0 made it, every site meets a power loss, and the faulty histories need an operator who restores or
 clones every copy. The opposite choice is small: remove the merge of all members from E6, and the registration of all targets from M2.
 
-If the former replica of the second row is reachable during the merge, and no fence has followed its write, the members adopt that write (R11).
-
-If it returns later, the members have already served the old data, so adopting the write then would not close the row. A wait for every
-absent former replica would make each power loss after the replacement of a dead target need an operator.
+A former replica can have such a write from its first attempt. That case was a row of the table, and is now
+[fixed](../defects/restored-members-ignored-a-late-former-replica.md): its harmless history needs an absent target and an absent writer, so it may wait.
 
 One restored mirror beside another whose last commit is corrupt equals a power loss only [without a watermark](../defects/recovery.md#a-restored-mirror-disproved-a-write-that-was-corrupt-on-the-other).
 

@@ -42,7 +42,7 @@ void summarize_problems(pb::ClusterStatus& status) {
   auto& problems = *status.mutable_problems();
   std::multimap<pb::Severity, pb::Problem, std::greater<>> sorted_problems;
   for (pb::Problem& problem : problems) {
-    const pb::Severity severity = get_severity(problem.cause());
+    const pb::Severity severity = std::max(problem.severity(), get_severity(problem.cause()));
     problem.set_severity(severity);
     sorted_problems.emplace(severity, std::move(problem));
   }

@@ -18,6 +18,9 @@ class VersionSet;
 // Whether a write has stored all of its blocks, some or none.
 enum class WriteOutcome : uint8_t { kApplied, kPartlySuperseded, kSuperseded };
 
+// With kAll, read_versions() also returns the marks and damaged versions that it has, without data.
+enum class VersionFilter : uint8_t { kIntact, kAll };
+
 struct UnsettledQuery {
   GroupId group_id{};
   std::optional<LayerId> layer_id;
@@ -83,7 +86,10 @@ class BlockIo {
   // not, highest first. Each result has one run. Of a replaced version, kRunUnsettled is only a hint, and one
   // below the last settled version may remain. Zeros under a discard of several blocks may be missing.
   // If none has data, all runs may extend over the following blocks of `range` that have the same versions.
-  virtual Task<Result<std::vector<RunBuffer>>> read_versions(BlockRange range) = 0;
+  virtual Task<Result<std::vector<RunBuffer>>> read_versions(BlockRange range, VersionFilter filter) = 0;
+  Task<Result<std::vector<RunBuffer>>> read_versions(BlockRange range) {
+    return read_versions(range, VersionFilter::kIntact);
+  }
 
   // R11: the kForeground writes of which this drive has stored or superseded every block. Each must have one
   // version. A write's version is durable with its last block, so call drain() first. A restart may lose the

@@ -40,6 +40,16 @@ pb::ReceivedVersions& Replica::report_received_versions(Epoch epoch) {
   return report;
 }
 
+void Replica::report_fenced_versions(VolumeId volume_id) {
+  pb::ReceivedVersions& report = report_received_versions(installed_epoch_);
+  report.set_fenced_volume_id(to_integer(volume_id));
+  const Epoch epoch{service_->context.group.kept_versions().last_report_epoch()};
+  if (const std::optional<Version> version = unlisted_versions_.find_highest_version(volume_id, epoch)) {
+    *report.mutable_highest_unlisted_version() =
+        make_versioned_range({.segment = {.layer_id = get_first_layer_id(volume_id)}}, *version);
+  }
+}
+
 void Replica::report_mirrored_writes(std::optional<VolumeId> volume_id) {
   pb::ReplicaWrites writes;
   for (const pb::VersionedRange& entry : mirrored_writes_.get_ranges()) {
@@ -56,6 +66,8 @@ Task<> Replica::report_completion(std::vector<pb::LostRange> lost_ranges) {
       list_other_in_sync_replicas(service_->context),
       [&](int index) { return !can_replace_suspect_blocks(service_->context.group.replicas(index)); });
   if (damage_state_ == DamageState::kResynchronizing && !awaits_mirror) transition_to(DamageState::kMerged);
+  // R8: the manager takes the blocks that are listed beside the completion for lost.
+  co_await unreadable_blocks_.erase_readable_blocks(drive_.get_store());
   // R7: no copied block may be in the last commit, because the content before it can be stale.
   if (!co_await store_record()) co_return;
   spdlog::debug("group {} epoch {}: copy complete", to_integer(group_id_), to_integer(installed_epoch_));

@@ -87,6 +87,11 @@ void AttachmentControl::collect_queue_observations() {
   for (const auto& [group_id, channel] : channels_) channel->get_rollback_guard().collect_observations();
 }
 
+std::optional<Epoch> AttachmentControl::find_oldest_write_epoch(GroupId group_id) const {
+  const auto channel = channels_.find(group_id);
+  return channel == channels_.end() ? std::nullopt : std::optional(channel->second->get_oldest_write_epoch());
+}
+
 void AttachmentControl::run_tick(TimePoint now) {
   load_meter_.run_tick(now, has_started_io());
   if (!link_ || is_queue() || is_fenced()) return;

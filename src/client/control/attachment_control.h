@@ -100,6 +100,8 @@ class AttachmentControl {
   void apply_shared_fence();
   // E6: adds the commit sequences that the queues have seen to the node's groups.
   void collect_queue_observations();
+  // See pb::ObservedCommit. Empty if the attachment does not use the group.
+  std::optional<Epoch> find_oldest_write_epoch(GroupId group_id) const;
 
   // For IoQueue.
   AttachmentIoState& get_io_state() { return io_state_; }

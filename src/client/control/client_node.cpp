@@ -391,6 +391,11 @@ void Node::report_observed_commits(const pb::TopologyDelta& delta) {
   pb::ControlMessage message;
   for (pb::ObservedCommit commit : delta.commit_queries()) {
     commit.set_commit_sequence(groups_.get_observed_commit(commit));
+    commit.set_oldest_write_epoch(UINT32_MAX);
+    for (const auto& [id, attachment] : attachments_) {
+      if (const auto epoch = attachment->get_control().find_oldest_write_epoch(GroupId{commit.group_id()}))
+        commit.set_oldest_write_epoch(std::min(commit.oldest_write_epoch(), to_integer(*epoch)));
+    }
     *message.mutable_node_report()->add_observed_commits() = std::move(commit);
   }
   send_to_manager(message);

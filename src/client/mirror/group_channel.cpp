@@ -103,7 +103,7 @@ Status GroupChannel::assign_version(VersionedWrite& write, bool is_zero_update,
   if (!has_exclusive_token()) return ErrorCode::kRetry;
   if (order_entry && order_entry->may_be_overwritten())
     return {ErrorCode::kDataLoss, "a block was lost during overlapping writes; repeat the write"};
-  order_entry.emplace(writes_.write_order, write.range);
+  order_entry.emplace(writes_.write_order, write.range, group_->get_membership().epoch);
   write.set_version(take_exclusive_version(is_zero_update));
   return {};
 }

@@ -19,6 +19,8 @@ class GroupChannel {
   RollbackGuard& get_rollback_guard() { return rollback_guard_; }
   // Call at the fence. The holder of a local lock may be a queue that nobody polls.
   void end_lock_waits() { writes_.local_locks.notify_waiters(io_state_.requester); }
+  // Of all queues. See pb::ObservedCommit.
+  Epoch get_oldest_write_epoch() { return writes_.get_oldest_write_epoch(group_->get_membership().epoch); }
   void resend_old_unlocks() { locked_writer_.resend_old_unlocks(); }
 
   // For a prefix of `range`, returns the runs of every replica that are not settled zeros. They may overlap.

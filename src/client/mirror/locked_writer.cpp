@@ -163,6 +163,8 @@ Task<> LockedWriter::track_lock_holder(const IoContext& io, BlockRange range, St
 
 Task<Status> LockedWriter::update_block(const IoContext& io, const BlockUpdate& update,
                                         AdditionBatches::Member* leader) {
+  GuardedOptional<WriteOrder::Entry> order_entry(writes_.mutex);
+  writes_.begin_shared_write(order_entry, update.range, group_.get_membership().epoch);
   Status conflict;
   TaskScope holder_query(io.get_environment());
   holder_query.spawn(track_lock_holder(io, update.range, conflict));

@@ -84,6 +84,8 @@ bool SharedWriter::take_reserved_token(const IoContext& io, const BlockRange& ra
 
 Task<Status> SharedWriter::write_blocks(const IoContext& io, BlockRange range, ByteSpan data) {
   VersionedWrite write(range, data);
+  GuardedOptional<WriteOrder::Entry> order_entry(writes_.mutex);
+  writes_.begin_shared_write(order_entry, range, group_.get_membership().epoch);
   Status status = ErrorCode::kLockNotHeld;
   if (GuardedOptional<RangeLockCache::TokenUse> use(writes_.mutex); take_reserved_token(io, range, use)) {
     mark_coverage("range_locked_write");

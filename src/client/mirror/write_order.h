@@ -5,13 +5,15 @@
 
 namespace twinblock {
 
-// The writes in flight of an exclusive attachment to one group, in the order of their versions.
+// The writes in flight of an attachment to one group. Those of an exclusive one are in the order of their
+// versions.
 class WriteOrder {
  public:
-  // Construct it when the write takes its version.
+  // Construct it when the write takes its version, or before it takes a token.
   class Entry : public AutoUnlinkHook {
    public:
-    Entry(WriteOrder& order, const BlockRange& range) : order_(order), range_(range) {
+    Entry(WriteOrder& order, const BlockRange& range, Epoch epoch)
+        : order_(order), range_(range), epoch_(epoch) {
       order.entries_.push_back(*this);
     }
     Entry(const Entry&) = delete;
@@ -32,12 +34,19 @@ class WriteOrder {
     }
 
    private:
+    friend class WriteOrder;
     WriteOrder& order_;
     BlockRange range_;
+    Epoch epoch_;
     bool has_ended_overwrite_ = false;
     bool is_acknowledged_ = false;
   };
 
+  // The lowest of `current_epoch` and of those in which the writes began.
+  Epoch get_oldest_epoch(Epoch current_epoch) const {
+    for (const Entry& entry : entries_) current_epoch = std::min(current_epoch, entry.epoch_);
+    return current_epoch;
+  }
   // R11: recovery may still apply such a write.
   bool has_failed_write() const { return has_failed_write_; }
 

@@ -18,6 +18,14 @@ struct WriteState {
     const std::lock_guard lock(mutex);
     return LockId{++last_lock_id};
   }
+  void begin_shared_write(GuardedOptional<WriteOrder::Entry>& entry, const BlockRange& range, Epoch epoch) {
+    const std::lock_guard lock(mutex);
+    entry.emplace(write_order, range, epoch);
+  }
+  Epoch get_oldest_write_epoch(Epoch current_epoch) {
+    const std::lock_guard lock(mutex);
+    return write_order.get_oldest_epoch(current_epoch);
+  }
   bool has_failed_write() {
     const std::lock_guard lock(mutex);
     return write_order.has_failed_write();

@@ -1,5 +1,6 @@
 #include "manager/groups/disconnected_mirrors.h"
 
+#include "manager/groups/unreadable_blocks.h"
 namespace twinblock::manager {
 
 std::optional<MirrorExchange> plan_mirror_exchange(const Group& group,
@@ -27,6 +28,19 @@ std::optional<MirrorExchange> plan_mirror_exchange(const Group& group,
     best_rank = rank;
   }
   return best;
+}
+
+bool remove_members_cut_from(const ReplicaAssignment& former, std::vector<const ReplicaAssignment*>& members,
+                             TimePoint now) {
+  const Target& target = *former.drive->target;
+  const auto is_cut = [&](const ReplicaAssignment* member) {
+    return are_disconnected(target, *member->drive->target, now);
+  };
+  const auto is_link_known = [&](const ReplicaAssignment* member) {
+    return is_cut(member) || target.connected_peers.contains(member->drive->target->get_name());
+  };
+  return has_held_data(former) && std::ranges::all_of(members, is_link_known) &&
+         !std::ranges::all_of(members, is_cut) && std::erase_if(members, is_cut) > 0;
 }
 
 bool is_cut_from_source(const Group& group, const Drive& drive, TimePoint now) {

@@ -19,6 +19,11 @@ std::optional<MirrorExchange> plan_mirror_exchange(const Group& group,
                                                    std::span<const ReplicaAssignment* const> members,
                                                    Placement& placement, TimePoint now);
 
+// R8. Removes the `members` that are cut from `former`, if probes show that it reaches all others and one
+// remains. Returns whether it has removed any.
+bool remove_members_cut_from(const ReplicaAssignment& former, std::vector<const ReplicaAssignment*>& members,
+                             TimePoint now);
+
 // Whether the target of `drive` is cut from a running in_sync replica on another target.
 bool is_cut_from_source(const Group& group, const Drive& drive, TimePoint now);
 

@@ -5,6 +5,7 @@
 #include "manager/groups/disconnected_mirrors.h"
 #include "manager/groups/lost_blocks.h"
 #include "manager/groups/map_repair.h"
+#include "manager/health/drive_witnesses.h"
 #include "protocol/group_record.h"
 
 namespace twinblock::manager {
@@ -64,6 +65,10 @@ pb::Replica* EpochDraft::add_replica(Drive& drive, pb::ReplicaState replica_stat
                           (assignment->is_running() && !is_in_sync(*assignment->replica) &&
                            !assignment->stored->is_rejoin_due()));
   replica.set_join_epoch(continues ? assignment->replica->join_epoch() : record.epoch());
+  const uint64_t previous_incarnation =
+      assignment == nullptr || assignment->replica == nullptr ? 0 : assignment->replica->incarnation();
+  if (previous_incarnation != replica.incarnation() && is_witnessed(drive, previous_incarnation))
+    replica.set_witnessed_incarnation(previous_incarnation);
   return &replica;
 }
 

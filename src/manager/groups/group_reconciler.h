@@ -9,6 +9,7 @@
 #include "manager/groups/group_announcer.h"
 #include "manager/groups/node_witnesses.h"
 #include "manager/groups/placement.h"
+#include "manager/groups/resend_sources.h"
 #include "manager/health/failure_detector.h"
 #include "manager/outbox.h"
 #include "manager/state/cluster_state.h"
@@ -27,6 +28,7 @@ class GroupReconciler {
   }
   void handle_node_report(const Node& node, const pb::NodeReport& report) {
     node_witnesses_.handle_report(node, report);
+    writer_polls_.handle_report(node, report);
   }
   void wake_due_groups();
   void reconcile_dirty_groups();
@@ -57,6 +59,7 @@ class GroupReconciler {
   Outbox& outbox_;
   GroupAnnouncer announcer_{state_, outbox_};
   NodeWitnesses node_witnesses_{state_, outbox_};
+  WriterPolls writer_polls_{state_, outbox_};
 };
 
 }  // namespace twinblock::manager

@@ -104,6 +104,9 @@ void handle_acceptance_result(ClusterState& state, Group& group, const pb::Accep
   if (const auto request = group.acceptance_request.lock();
       request != nullptr && result.epoch() > request->previous_epoch)
     request->result = result;
+  if (result.lost_ranges().empty() && result.deferred_block_count() == 0 && !result.is_out_of_space())
+    state.edit_group(group).volume_ids_with_lost_blocks.erase(
+        group.get_active().block_acceptance().volume_id());
   group.is_epoch_requested = true;
   state.wake_group(group);
 }

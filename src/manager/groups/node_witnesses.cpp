@@ -9,6 +9,16 @@
 
 namespace twinblock::manager {
 
+void query_commits(Outbox& outbox, Node& node, const Group& group) {
+  for (const pb::Replica& replica : group.get_active().replicas()) {
+    pb::ObservedCommit& commit = *node.requests.add_commit_queries();
+    commit.set_group_id(to_integer(group.get_id()));
+    commit.set_incarnation(replica.incarnation());
+    commit.set_drive_checksum(compute_drive_checksum(replica.drive_uuid()));
+  }
+  outbox.send_delta(node);
+}
+
 void NodeWitnesses::handle_registration(const Node& node, const pb::RegisterNode& registration) {
   for (const pb::HeldAttachment& held : registration.attachments()) {
     const Volume* volume = state_.find_volume(held.volume_id());
@@ -39,13 +49,7 @@ void NodeWitnesses::start_query(const Group& group, Query& query) {
   for (const auto& [id, volume] : group.volumes) {
     for (Node* node : list_holders(*volume)) {
       if (node->is_unresponsive || !query.awaited_nodes.insert(node->id).second) continue;
-      for (const pb::Replica& replica : group.get_active().replicas()) {
-        pb::ObservedCommit& commit = *node->requests.add_commit_queries();
-        commit.set_group_id(to_integer(group.get_id()));
-        commit.set_incarnation(replica.incarnation());
-        commit.set_drive_checksum(compute_drive_checksum(replica.drive_uuid()));
-      }
-      outbox_.send_delta(*node);
+      query_commits(outbox_, *node, group);
     }
   }
 }

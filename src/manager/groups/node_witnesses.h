@@ -7,6 +7,9 @@
 
 namespace twinblock::manager {
 
+// Asks for the commits that `node` has seen of each member.
+void query_commits(Outbox& outbox, Node& node, const Group& group);
+
 class NodeWitnesses {
  public:
   NodeWitnesses(ClusterState& state, Outbox& outbox) : state_(state), outbox_(outbox) {}

@@ -2,6 +2,7 @@
 
 #include "base/simulation_hooks.h"
 #include "manager/groups/local_move.h"
+#include "manager/groups/unreadable_blocks.h"
 #include "manager/placement/rebalance_planner.h"
 #include "manager/placement/stripe_positions.h"
 
@@ -80,7 +81,7 @@ void ReplicaMover::start_moves() {
   if (state_.is_starting) return;
   for (auto& entry : state_.drives) {
     Drive& drive = entry.second;
-    drive.is_drain_blocked = false;
+    drive.is_drain_blocked = drive.is_drain_awaiting_repair = false;
     if (!drive.should_move_replicas() || drive.replica_count == 0) continue;
     bool lacks_destination = false;
     const bool is_moving = move_groups(drive, [&](const Group& group) {
@@ -89,6 +90,10 @@ void ReplicaMover::start_moves() {
       return destination;
     });
     drive.is_drain_blocked = drive.stored->is_draining() && lacks_destination && !is_moving;
+    drive.is_drain_awaiting_repair = drive.stored->is_draining() && !is_moving &&
+                                     std::ranges::any_of(drive.groups, [&](const auto& entry) {
+                                       return holds_last_damaged_copy(*entry.second, drive);
+                                     });
   }
   const double fill_threshold = compute_fill_threshold(state_.cluster->is_rebalancing());
   const bool is_relieving = relieve_filling_drives(fill_threshold);

@@ -68,7 +68,9 @@ bool are_merge_sources_complete(const TrustEvidence& evidence) {
     has_known_tail |= !has_unknown_tail(evidence, replica) && replica.damage != Damage::kReported;
   }
   // All members may have been restored to one moment, which their merge cannot detect.
-  if (evidence.requires_reboot_confirmation || evidence.do_nodes_contradict_all_replicas) return false;
+  if (evidence.requires_reboot_confirmation || evidence.do_nodes_contradict_all_replicas ||
+      evidence.is_resend_source_absent)
+    return false;
   const int required_count = is_rule_enabled(ProtocolRule::kE6AllMembers) ? member_count : 2;
   return source_count >= required_count && (has_known_tail || !is_any_tail_unknown);
 }

@@ -71,6 +71,7 @@ struct TrustEvidence {
   bool requires_reboot_confirmation = false;  // See ManagerOptions.
   bool do_sources_share_target = false;  // Two reachable merge sources, which no record can name together.
   bool do_nodes_contradict_all_replicas = false;
+  bool is_resend_source_absent = false;  // See resend_sources.h.
   boost::container::small_vector<ReplicaEvidence, 4> replicas;
 };
 

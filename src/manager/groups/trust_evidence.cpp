@@ -72,7 +72,8 @@ TrustEvidence collect_trust_evidence(const Group& group) {
   TrustEvidence evidence{.epoch_kind = get_epoch_kind(group),
                          .may_serve_elsewhere = group.may_serve_elsewhere,
                          .requires_reboot_confirmation = group.requires_reboot_confirmation,
-                         .do_nodes_contradict_all_replicas = true};
+                         .do_nodes_contradict_all_replicas = true,
+                         .is_resend_source_absent = !group.absent_resend_sources.empty()};
   boost::container::small_vector<const Target*, 4> source_targets;
   for (const ReplicaAssignment& member : group.assignments) {
     if (member.replica == nullptr) continue;

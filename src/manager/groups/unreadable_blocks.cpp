@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/simulation_hooks.h"
+#include "manager/groups/destination_filter.h"
 #include "manager/groups/lost_blocks.h"
 
 namespace twinblock::manager {
@@ -78,6 +79,26 @@ bool needs_former_replica(const Group& group) {
   });
 }
 
+bool has_held_data(const ReplicaAssignment& assignment) {
+  return assignment.stored->was_in_sync() || !assignment.stored->received_intervals().empty();
+}
+
+std::set<std::string> list_disconnected_holders(const Group& group, TimePoint now) {
+  std::set<std::string> names;
+  for (const ReplicaAssignment& holder : group.assignments) {
+    const auto is_cut = [&](const ReplicaAssignment& other) {
+      return other.drive->is_reachable() &&
+             are_disconnected(*holder.drive->target, *other.drive->target, now);
+    };
+    const bool is_isolated =
+        holder.drive->availability == Availability::kExcluded && !holder.drive->stored->is_stopping();
+    if (holder.drive->is_reachable() && has_held_data(holder) && may_hold_unreadable_blocks(group, holder) &&
+        (is_isolated || std::ranges::any_of(group.assignments, is_cut)))
+      names.insert(holder.drive->target->get_name());
+  }
+  return names;
+}
+
 bool holds_last_damaged_copy(const Group& group, const Drive& drive) {
   // A dry run moves a group without adding an assignment.
   const ReplicaAssignment* assignment = group.find_assignment(drive.get_uuid());
@@ -108,22 +129,26 @@ bool has_move_found_damage(const Group& group) {
          });
 }
 
-void update_superfluous_flag(const Group& group, ReplicaAssignment& assignment, const pb::GroupRecord& next) {
+void update_superfluous_flag(const Group& group, ReplicaAssignment& assignment, const pb::GroupRecord& next,
+                             TimePoint now) {
   const Drive& drive = *assignment.drive;
+  const auto excludes_drive = [&](const ReplicaAssignment& other) {
+    return other.drive->target == drive.target || are_disconnected(*other.drive->target, *drive.target, now);
+  };
   if (find_replica(next, drive.get_uuid()) != nullptr) {
     assignment.is_superfluous = false;
     if (assignment.replica != nullptr) return;
-    assignment.has_displaced_member =
-        std::ranges::any_of(group.assignments, [&](const ReplicaAssignment& member) {
-          return member.is_running() && member.drive->target == drive.target;
-        });
+    assignment.has_displaced_member = std::ranges::any_of(
+        group.assignments,
+        [&](const ReplicaAssignment& member) { return member.is_running() && excludes_drive(member); });
   } else if (group.is_eligible(assignment) && assignment.is_running()) {
     // A displaced member returns once, because the copy to its successor can find more damage.
-    assignment.is_superfluous =
-        std::ranges::count(next.replicas(), pb::REPLICA_STATE_IN_SYNC, &pb::Replica::state) >=
-            group.get_copy_count() ||
-        (assignment.has_displaced_member &&
-         std::ranges::count(next.replicas(), drive.target->get_name(), &pb::Replica::target_name) > 0);
+    assignment.is_superfluous = std::ranges::count(next.replicas(), pb::REPLICA_STATE_IN_SYNC,
+                                                   &pb::Replica::state) >= group.get_copy_count() ||
+                                (assignment.has_displaced_member &&
+                                 std::ranges::any_of(next.replicas(), [&](const pb::Replica& replica) {
+                                   return excludes_drive(*group.find_assignment(replica.drive_uuid()));
+                                 }));
   }
 }
 

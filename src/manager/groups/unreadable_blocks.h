@@ -23,6 +23,10 @@ std::map<GroupId, const pb::UnreadableBlocks*> list_unreadable_blocks(const Clus
 // can and supplies its versions of lost blocks (R12).
 bool may_hold_unreadable_blocks(const Group& group, const ReplicaAssignment& assignment);
 bool needs_former_replica(const Group& group);
+// It was complete, or has received writes before it left or rejoined.
+bool has_held_data(const ReplicaAssignment& assignment);
+// The targets of the running replicas that may hold them, but that other processes cannot reach.
+std::set<std::string> list_disconnected_holders(const Group& group, TimePoint now);
 // Whether a running member on `drive` has damaged blocks that no replica could restore. A later read there
 // may succeed, but a copy does not carry their bytes, so the replica must not move.
 bool holds_last_damaged_copy(const Group& group, const Drive& drive);
@@ -32,6 +36,7 @@ uint32_t count_dataless_blocks(const Group& group, const Drive& drive);
 // Whether a running move has found such blocks. Its destination then leaves instead of its source.
 bool has_move_found_damage(const Group& group);
 // Call for each assignment before `next` becomes active.
-void update_superfluous_flag(const Group& group, ReplicaAssignment& assignment, const pb::GroupRecord& next);
+void update_superfluous_flag(const Group& group, ReplicaAssignment& assignment, const pb::GroupRecord& next,
+                             TimePoint now);
 
 }  // namespace twinblock::manager

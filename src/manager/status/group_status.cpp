@@ -10,11 +10,14 @@
 #include "manager/groups/unreadable_blocks.h"
 #include "manager/health/group_waits.h"
 #include "manager/metadata/revision_quorum.h"
+#include "protocol/problem.h"
 
 namespace twinblock::manager {
 namespace {
 
 constexpr size_t kMaxListedRangeCount = 8;
+
+constexpr const char* kTargetAction = "start or add a target";
 
 // Why a degraded group lacks a copy.
 struct Degradation {
@@ -26,9 +29,9 @@ struct Degradation {
 
 constexpr Degradation kDegradations[] = {
     {pb::PROBLEM_CAUSE_GROUPS_UNWRITABLE, pb::REBUILD_STATE_BLOCKED,
-     "have one copy and no second target, so their writes fail", "start or add a target"},
+     "have one copy and no second target, so their writes fail", kTargetAction},
     {pb::PROBLEM_CAUSE_REBUILD_WITHOUT_TARGET, pb::REBUILD_STATE_BLOCKED,
-     "lack a copy and have no target for it", "start or add a target"},
+     "lack a copy and have no target for it", kTargetAction},
     {pb::PROBLEM_CAUSE_REBUILD_WITHOUT_SPACE, pb::REBUILD_STATE_BLOCKED,
      "lack an in_sync copy, and their rebuild is blocked because no drive has space for it",
      "bring back the lost target, add drives, or discard or delete data"},
@@ -60,7 +63,9 @@ void add_unreadable_blocks(const ClusterState& state, bool are_torn, ProblemList
   std::vector<std::string> ranges;
   NameSet absent_targets;
   for (const auto& [id, report] : list_unreadable_blocks(state)) {
-    if (report->block_count() == 0 || (report->torn_block_count() > 0) != are_torn) continue;
+    if (report->block_count() == 0 || (report->torn_block_count() > 0) != are_torn ||
+        !list_disconnected_holders(state.groups.at(id), state.get_time()).empty())
+      continue;
     const Group& group = *groups.emplace_back(&state.groups.at(id));
     block_count += report->block_count();
     for (const pb::LostRange& range : report->ranges()) {
@@ -70,7 +75,8 @@ void add_unreadable_blocks(const ClusterState& state, bool are_torn, ProblemList
                                    volume->second->get_name()));
     }
     for (const ReplicaAssignment& assignment : group.assignments) {
-      if (!assignment.drive->is_reachable() && may_hold_unreadable_blocks(group, assignment))
+      if (assignment.drive->availability != Availability::kUp &&
+          may_hold_unreadable_blocks(group, assignment))
         absent_targets.insert(assignment.drive->target->get_name());
     }
   }
@@ -88,6 +94,28 @@ void add_unreadable_blocks(const ClusterState& state, bool are_torn, ProblemList
                   are_torn ? "a write that may have been acknowledged is torn" : "they have no intact copy",
                   fmt::join(ranges, ", ")),
       std::move(action), {.targets = absent_targets, .groups = groups});
+}
+
+// R8: such blocks are neither lost nor torn until those replicas have been compared.
+void add_blocks_behind_failed_links(const ClusterState& state, ProblemList& problems) {
+  GroupList groups;
+  uint64_t block_count = 0;
+  NameSet holders;
+  for (const auto& [id, report] : list_unreadable_blocks(state)) {
+    const NameSet names = list_disconnected_holders(state.groups.at(id), state.get_time());
+    if (report->block_count() == 0 || names.empty()) continue;
+    groups.push_back(&state.groups.at(id));
+    block_count += report->block_count();
+    holders.insert(names.begin(), names.end());
+  }
+  if (groups.empty()) return;
+  pb::Problem problem = make_problem(
+      pb::PROBLEM_CAUSE_TARGET_LINK_FAILED,
+      fmt::format("{} blocks fail reads, and may be intact on {}, which other processes cannot reach",
+                  block_count, fmt::join(holders, ", ")),
+      "wait while those replicas rejoin through the other members; if it lasts, restore their links");
+  problem.set_severity(pb::SEVERITY_CRITICAL);
+  problems.add_problem(std::move(problem), {.key = "blocks", .targets = holders, .groups = groups});
 }
 
 void add_omitted_data(const ClusterState& state, pb::ClusterStatus& status, ProblemList& problems) {
@@ -128,6 +156,15 @@ pb::ProblemCause classify_group(const ClusterState& state, const RebuildProgress
   if (is_rebuild_blocked(group)) return pb::PROBLEM_CAUSE_REBUILD_WITHOUT_SPACE;
   if (state.is_suspicious() && !has_permitted_copy(group)) return pb::PROBLEM_CAUSE_MANAGER_ISOLATED;
   return is_stalled ? pb::PROBLEM_CAUSE_REBUILD_STALLED : pb::PROBLEM_CAUSE_REBUILDING;
+}
+
+// Its target runs, but cannot take a copy of the group.
+bool has_diverged_replica(const ClusterState& state, const GroupList& groups) {
+  return std::ranges::any_of(state.shards, [&](const auto& entry) {
+    return std::ranges::any_of(entry.second.diverged_replicas, [&](const DivergedReplica& replica) {
+      return std::ranges::count(groups, replica.group_id, &Group::get_id) > 0;
+    });
+  });
 }
 
 NameSet list_receiving_targets(const GroupList& groups) {
@@ -177,7 +214,10 @@ void add_groups(const ClusterState& state, const RebuildProgress& progress, pb::
     const GroupList& groups = available_groups[degradation.cause];
     if (groups.empty()) continue;
     const std::string description = fmt::format("{} groups {}", groups.size(), degradation.description);
-    problems.add_problem(degradation.cause, description, degradation.action,
+    std::string action = degradation.action;
+    if (action == kTargetAction && has_diverged_replica(state, groups))
+      action += ", or follow the action of the problem drive_diverged";
+    problems.add_problem(degradation.cause, description, std::move(action),
                          {.key = "groups", .targets = list_receiving_targets(groups), .groups = groups});
     if (degradation.rebuild_state != pb::REBUILD_STATE_RUNNING)
       set_obstacle(rebuild, degradation.rebuild_state, description);
@@ -186,6 +226,7 @@ void add_groups(const ClusterState& state, const RebuildProgress& progress, pb::
     set_obstacle(rebuild, pb::REBUILD_STATE_BLOCKED,
                  "no target has space for the replicas of a draining drive");
   add_omitted_data(state, status, problems);
+  add_blocks_behind_failed_links(state, problems);
   add_unreadable_blocks(state, true, problems);
   add_unreadable_blocks(state, false, problems);
 }

@@ -238,7 +238,12 @@ class TargetInspector {
           "full, so writes that need space fail",
           "free space in that file system, or discard or delete data; the next write checks it again");
     }
-    if (drive->is_drain_blocked) {
+    if (drive->is_drain_awaiting_repair) {
+      add_drive_problem(pb::PROBLEM_CAUSE_DRAIN_BLOCKED, "the drain of ",
+                        "blocked because damaged blocks may be readable again only there",
+                        "list them with `twinblock volume verify`, and overwrite or discard them; or end the "
+                        "drain with `twinblock drive resume`");
+    } else if (drive->is_drain_blocked) {
       add_drive_problem(pb::PROBLEM_CAUSE_DRAIN_BLOCKED, "the drain of ",
                         "blocked because no other target has space for its replicas",
                         "add drives, delete data, or end the drain with `twinblock drive resume`");
@@ -249,6 +254,7 @@ class TargetInspector {
     pb::DriveStatus& status = *status_.add_drives();
     status.set_uuid(drive.get_uuid());
     status.set_path(drive.stored->path());
+    status.set_is_drain_awaiting_repair(drive.is_drain_awaiting_repair);
     status.set_state(get_state_name(get_drive_state(drive, now_)));
     status.set_capacity_bytes(drive.stored->capacity_bytes());
     status.set_used_bytes(drive.report.used_bytes());

@@ -3,24 +3,65 @@
 #include <algorithm>
 #include <ranges>
 
+#include "protocol/versioned_range.h"
 #include "target/recovery/replica_context.h"
 
 namespace twinblock {
-namespace {
 
-constexpr size_t kMaxRangeCount = 1024;
+void RevealedBlocks::RangeEpochs::add_all_blocks(Epoch epoch) {
+  untracked_epoch = std::max(untracked_epoch, epoch);
+  std::erase_if(epochs, [&](const auto& entry) { return entry.second <= epoch; });
+}
 
-}  // namespace
+bool RevealedBlocks::RangeEpochs::add_range(const BlockRange& range, Epoch epoch) {
+  if (epoch <= untracked_epoch || epoch <= epochs[range]) return false;
+  epochs[range] = epoch;
+  if (epochs.size() > max_range_count) add_all_blocks(std::ranges::min(std::views::values(epochs)));
+  return true;
+}
 
-void RevealedBlocks::add_all_blocks(Epoch epoch) {
-  untracked_epoch_ = std::max(untracked_epoch_, epoch);
-  std::erase_if(epochs_, [&](const auto& entry) { return entry.second <= epoch; });
+void RevealedBlocks::restore(const pb::ReplicaReport& report, GroupId group_id) {
+  const pb::RevealedBlocks& stored = report.revealed_blocks();
+  incarnation_ = stored.incarnation();
+  for (RangeEpochs* ranges : {&ranges_, &stored_ranges_}) {
+    ranges->add_all_blocks(Epoch{stored.untracked_epoch()});
+    for (const pb::RevealedRange& entry : stored.ranges())
+      ranges->add_range(get_block_range(group_id, entry.range()), Epoch{entry.epoch()});
+  }
+}
+
+pb::RevealedBlocks RevealedBlocks::encode() const {
+  pb::RevealedBlocks stored;
+  stored.set_incarnation(incarnation_);
+  stored.set_untracked_epoch(to_integer(stored_ranges_.untracked_epoch));
+  for (const auto& [range, epoch] : stored_ranges_.epochs) {
+    pb::RevealedRange& entry = *stored.add_ranges();
+    *entry.mutable_range() = make_versioned_range(range, {});
+    entry.set_epoch(to_integer(epoch));
+  }
+  return stored;
+}
+
+void RevealedBlocks::record_install(const pb::Replica& replica, Epoch previous_epoch) {
+  const uint64_t previous_incarnation = std::exchange(incarnation_, replica.incarnation());
+  // An earlier release stores no copy, and so no incarnation.
+  if (previous_incarnation != 0 &&
+      (previous_incarnation == incarnation_ || previous_incarnation == replica.witnessed_incarnation()))
+    return;
+  for (RangeEpochs* ranges : {&ranges_, &stored_ranges_}) ranges->add_all_blocks(previous_epoch);
 }
 
 void RevealedBlocks::add_range(const BlockRange& range, Epoch epoch) {
-  if (epoch <= untracked_epoch_) return;
-  epochs_[range] = epoch;
-  if (epochs_.size() > kMaxRangeCount) add_all_blocks(std::ranges::min(std::views::values(epochs_)));
+  ranges_.add_range(range, epoch);
+  if (stored_ranges_.add_range(range, epoch)) ++change_count_;
+}
+
+void RevealedBlocks::record_settled_runs(const RequestHeader& header, RunSpan runs) {
+  for (const BlockRun& run : runs) {
+    if (get_creation_epoch(run.version) < header.epoch &&
+        stored_ranges_.add_range(get_run_range(header.range.segment, run), header.epoch))
+      ++change_count_;
+  }
 }
 
 Token RevealedBlocks::record_read(const RequestHeader& header, RunSpan runs) {
@@ -36,8 +77,8 @@ Token RevealedBlocks::record_read(const RequestHeader& header, RunSpan runs) {
     return {};
   }
   if (range.block_count != 1 || runs.empty() || !runs.front().has_flag(kRunDamaged)) return {};
-  Epoch last_epoch = std::max(untracked_epoch_, Epoch{runs.front().applied_epoch});
-  for (const auto& [revealed, epoch] : epochs_) {
+  Epoch last_epoch = std::max(ranges_.untracked_epoch, Epoch{runs.front().applied_epoch});
+  for (const auto& [revealed, epoch] : ranges_.epochs) {
     if (revealed.segment == range.segment && revealed.first_block <= range.first_block &&
         range.first_block < revealed.get_end_block())
       last_epoch = std::max(last_epoch, epoch);

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "client/io/io_context.h"
 #include "protocol/lost_range_list.h"
 #include "target/recovery/replica_context.h"
 #include "target/recovery/run_cursor.h"
@@ -21,11 +22,12 @@ bool UnreadableBlockList::contains(const SegmentId& segment, const BlockRun& run
 bool UnreadableBlockList::insert(const SegmentId& segment, const BlockRun& run) {
   TWINBLOCK_CHECK(run.has_flag(kRunDamaged) && run.block_count == 1);
   if (contains(segment, run)) return false;
-  if (blocks_.size() == kMaxBlockCount) {
+  if (blocks_.size() >= kMaxBlockCount && block_counts_.contains(segment.get_volume_id())) {
     is_complete_ = false;
     return false;
   }
-  blocks_[get_run_range(segment, run)] = {run};
+  if (blocks_.insert_or_assign(get_run_range(segment, run), Entry{run}).second)
+    ++block_counts_[segment.get_volume_id()];
   on_insertion_();
   return true;
 }
@@ -42,6 +44,7 @@ bool UnreadableBlockList::is_awaiting_space(const BlockRange& block) const {
 
 void UnreadableBlockList::clear() {
   blocks_.clear();
+  block_counts_.clear();
   is_complete_ = true;
 }
 
@@ -57,16 +60,23 @@ Task<Status> UnreadableBlockList::refresh_block(BlockStore& store, BlockRange bl
   if (!blocks_.contains(block)) co_return Status();
   RunBuffer content;
   TWINBLOCK_CO_RETURN_IF_ERROR(co_await store.read(block, ReadMode::kMetadata, content));
+  const auto entry = blocks_.find(block);
+  if (entry == blocks_.end()) co_return Status();
   if (const BlockRun run = get_block_state(content, block.first_block); run.has_flag(kRunDamaged)) {
-    blocks_[block].run = run;
-  } else {
-    blocks_.erase(block);
+    entry->second.run = run;
+    co_return Status();
+  }
+  blocks_.erase(entry);
+  if (--block_counts_.at(block.segment.get_volume_id()) == 0) {
+    block_counts_.erase(block.segment.get_volume_id());
+    may_lack_volume_ = !is_complete_;
   }
   co_return Status();
 }
 
-Task<> UnreadableBlockList::erase_readable_blocks(BlockStore& store) {
+Task<> UnreadableBlockList::erase_readable_blocks(BlockStore& store, std::optional<BlockRange> range) {
   for (const BlockRange& block : list_blocks()) {
+    if (range && !is_overlapping(*range, block)) continue;
     if (!(co_await refresh_block(store, block)).is_ok()) co_return;
   }
 }

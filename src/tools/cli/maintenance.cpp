@@ -206,6 +206,13 @@ Result<bool> is_drain_complete(const pb::ClusterStatus& status, const Maintenanc
           drive.uuid(), options.target_name);
     }
     if (state != DriveState::kUp && !is_drive_needed(status, drive)) continue;
+    if (drive.is_drain_awaiting_repair()) {
+      return make_error(
+          ErrorCode::kBusy,
+          "the drain has found damaged blocks that may be readable again only on drive {} of {}; list "
+          "them with `twinblock volume verify`, overwrite or discard them, and repeat the command",
+          quote_text(drive.path()), options.target_name);
+    }
     // R8: only an unreadable block makes a group with all its copies need an absent drive.
     const bool is_awaited_for_repair = (state == DriveState::kDown || state == DriveState::kFailed) &&
                                        parse_health(status.health()) == Health::kOk &&

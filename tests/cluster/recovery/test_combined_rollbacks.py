@@ -157,16 +157,17 @@ def test_restored_members_without_the_former_replica_that_has_the_write(
     wait_for_running_targets(cluster, 2)
     cluster.run("cluster", "confirm-metadata")
     node = open_node("reader")
-    check_undetectable_restore(cluster, node, requires_confirmation)
-
-    # A fence has followed the former replica's unsettled write, so its return must not change what was read.
     (former_id,) = set(cluster.list_process_ids("target")) - set(member_ids)
+    check_undetectable_restore(cluster, node, requires_confirmation=True)
+
     start_processes(cluster, former_id)
     wait_for_running_targets(cluster, 3)
-    check_undetectable_restore(cluster, node, requires_confirmation)
     if requires_confirmation:
+        check_undetectable_restore(cluster, node, requires_confirmation)
         assert find_offset(cluster.get_drive_path(former_id), NEW_BLOCK)
     else:
+        cluster.wait_until_healthy()
+        assert attempt_read(node) == NEW_BLOCK
         cluster.verify_volume("data")
 
 

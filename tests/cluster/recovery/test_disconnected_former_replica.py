@@ -2,7 +2,6 @@
 
 import time
 
-from harness.known_issue import expect_defect, known_issue
 from harness.machine import wait_until
 from operations_support import get_problems
 from recovery_support import MIB, corrupt_pattern, fill_volume, start_with_spare_target
@@ -15,7 +14,6 @@ def list_complete_targets(cluster):
     return [replica["target"] for replica in group["replicas"] if replica["state"] == "in_sync"]
 
 
-@known_issue("a former replica supplies no block while one member is reported as disconnected from it")
 def test_block_with_an_intact_former_replica_is_not_listed_as_lost(start_cluster):
     cluster = start_with_spare_target(start_cluster, ["data"])
     fill_volume(cluster, "data", 4 * MIB)
@@ -25,9 +23,8 @@ def test_block_with_an_intact_former_replica_is_not_listed_as_lost(start_cluster
     cluster.network.cut([cluster.get_host(MIRRORS[0])], [cluster.get_host(MIRRORS[1])])
     cluster.start()
     wait_until(lambda: "target-3" in list_complete_targets(cluster), "the rebuild")
-    with expect_defect():
-        # target-3 reaches the former replica throughout.
-        deadline = time.monotonic() + 8
-        while time.monotonic() < deadline:
-            assert "lost_blocks" not in get_problems(cluster)
-            time.sleep(0.2)
+    # target-3 reaches the former replica throughout.
+    deadline = time.monotonic() + 8
+    while time.monotonic() < deadline:
+        assert "lost_blocks" not in get_problems(cluster)
+        time.sleep(0.2)

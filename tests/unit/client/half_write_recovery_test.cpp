@@ -1,5 +1,5 @@
 // Recovery around a write that had reached only one replica when a mirror left the group.
-#include <gtest/gtest-spi.h>
+#include <gmock/gmock.h>
 
 #include "unit/client/eviction_fixture.h"
 
@@ -29,6 +29,10 @@ class HalfWriteTest : public EvictionFixture {
   void fence_half_write() {
     delay_copies_from(*second_);
     start_half_write();
+    replace_first_replica_and_fence_writer();
+  }
+
+  void replace_first_replica_and_fence_writer() {
     writer_->process.pause();
     replace_first_replica();
     pb::AdminRequest request;
@@ -53,6 +57,66 @@ class HalfWriteTest : public EvictionFixture {
     start_target(*first_);
     simulation_.run_for(5s);
     run_admin(request);
+  }
+
+  pb::AdminReply salvage_without_second_replica() {
+    second_->shard.reset();
+    start_target(*first_);
+    simulation_.run_for(5s);
+    pb::AdminRequest request;
+    request.mutable_salvage_volume()->set_name("data");
+    request.mutable_salvage_volume()->add_assumed_lost(second_->process.get_name());
+    return run_admin(request);
+  }
+
+  void serve_half_write_alone() {
+    for (Target& target : targets_) {
+      if (&target == first_ || &target == second_) continue;
+      target.shard.reset();
+      simulation_.run_for(1s);
+      pb::AdminRequest request;
+      request.mutable_change_target()->set_target_name(target.process.get_name());
+      request.mutable_change_target()->set_action(pb::TARGET_ACTION_REMOVE);
+      run_admin(request);
+    }
+    start_half_write();
+    writer_->process.pause();
+    second_->shard.reset();
+    fabric_.heal();
+    ASSERT_TRUE(wait_until([this] { return !get_replica_state(*second_); }));
+    simulation_.run_for(1s);
+  }
+
+  // The mirror then returns.
+  void restart_holder_and_corrupt_write() {
+    first_->shard.reset();
+    start_target(*first_);
+    simulation_.run_for(3s);
+    damage_blocks(*first_, kNewValue);
+    start_target(*second_);
+    ASSERT_TRUE(wait_until([this] { return is_serving_from(*second_); }));
+    simulation_.run_for(5s);
+  }
+
+  // They restart without a witness.
+  void reboot_members() {
+    const std::array members{&get_replica_target(0), &get_replica_target(1)};
+    for (Target* member : members) member->shard.reset();
+    for (Target* member : members) {
+      member->commit_counters = nullptr;
+      start_target(*member);
+    }
+  }
+
+  // The targets that stay up must be a majority.
+  void add_majority() {
+    for (const char* name : {"target-6", "target-7"}) add_target(name);
+    simulation_.run_for(70s);
+  }
+
+  ErrorCode get_read_result() {
+    read_block();
+    return statuses_.back()->get_code();
   }
 
   Bytes read_block() { return read_bytes(attach(pb::ATTACHMENT_MODE_READ_ONLY), kOffsetBytes); }
@@ -104,27 +168,35 @@ TEST_F(HalfWriteTest, AcceptanceSelectsAWriteThatWasResentAfterTheFenceOfAnother
   EXPECT_TRUE(read_block() == new_data_);
 }
 
-using KnownIssueOfHalfWrites = HalfWriteTest;
-
-TEST_F(KnownIssueOfHalfWrites, SalvageKeepsTheContentBelowAFencedWrite) {
+TEST_F(HalfWriteTest, SalvageNamesNoVolumeWhoseLostBlocksWereAllAccepted) {
   fence_half_write();
-  second_->shard.reset();
+  accept_first_replica_alone();
+  const Result<pb::AdminReply> reply = salvage_volume();
+  ASSERT_TRUE(reply.is_ok()) << reply.get_status().get_message();
+  EXPECT_TRUE(reply->unlisted_volume_names().empty()) << reply->message();
+}
+
+TEST_F(HalfWriteTest, WaitForAnAbsentMirrorDoesNotSayThatDataIsLost) {
+  for (Target* mirror : {first_, second_}) mirror->shard.reset();
+  first_->commit_counters = nullptr;
   start_target(*first_);
-  simulation_.run_for(5s);
-  pb::AdminRequest request;
-  request.mutable_salvage_volume()->set_name("data");
-  request.mutable_salvage_volume()->add_assumed_lost(second_->process.get_name());
-  const pb::AdminReply reply = run_admin(request);
+  simulation_.run_for(10s);
+  const pb::Problem problem = get_status().problems(0);
+  ASSERT_EQ(problem.wait_cause(), pb::WAIT_CAUSE_UNPROVEN_REPLICA);
+  EXPECT_THAT(problem.action(), testing::HasSubstr("; if they are lost permanently, run"));
+}
+
+TEST_F(HalfWriteTest, SalvageKeepsTheContentBelowAFencedWrite) {
+  fence_half_write();
+  const pb::AdminReply reply = salvage_without_second_replica();
   ASSERT_LE(reply.lost_ranges_size(), 1);
   read_block();
   const bool is_lost = statuses_.back()->get_code() == ErrorCode::kDataLoss;
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_lost), "is_lost");
+  EXPECT_FALSE(is_lost);
 }
 
-TEST_F(KnownIssueOfHalfWrites, RestoredMembersTakeAResentWriteFromAFormerReplicaThatReturnsLate) {
-  // The targets that stay up must be a majority.
-  for (const char* name : {"target-6", "target-7"}) add_target(name);
-  simulation_.run_for(70s);
+TEST_F(HalfWriteTest, RestoredMembersTakeAResentWriteFromAFormerReplicaThatReturnsLate) {
+  add_majority();
   const PendingStatus& status = start_half_write();
   writer_->process.pause();
   replace_first_replica();
@@ -149,37 +221,76 @@ TEST_F(KnownIssueOfHalfWrites, RestoredMembersTakeAResentWriteFromAFormerReplica
   start_target(*first_);
   wait_until_healthy();
   const bool is_outdated = read_block() == make_bytes(kOldValue);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_outdated), "is_outdated");
+  EXPECT_FALSE(is_outdated);
 }
 
-TEST_F(KnownIssueOfHalfWrites, ReturnedMirrorDisprovesACorruptWriteAfterARestartOfItsHolder) {
-  for (Target& target : targets_) {
-    if (&target == first_ || &target == second_) continue;
-    target.shard.reset();
-    simulation_.run_for(1s);
-    pb::AdminRequest request;
-    request.mutable_change_target()->set_target_name(target.process.get_name());
-    request.mutable_change_target()->set_action(pb::TARGET_ACTION_REMOVE);
-    run_admin(request);
-  }
-  start_half_write();
-  writer_->process.pause();
-  second_->shard.reset();
-  fabric_.heal();
-  ASSERT_TRUE(wait_until([this] { return !get_replica_state(*second_); }));
-  simulation_.run_for(1s);
-  first_->shard.reset();
-  start_target(*first_);
-  simulation_.run_for(3s);
-  damage_blocks(*first_, kNewValue);
-  start_target(*second_);
-  ASSERT_TRUE(wait_until([this] { return is_serving_from(*second_); }));
-  simulation_.run_for(5s);
+TEST_F(HalfWriteTest, ReturnedMirrorDisprovesACorruptWriteAfterARestartOfItsHolder) {
+  serve_half_write_alone();
+  restart_holder_and_corrupt_write();
   read_block();
   const bool is_torn =
       statuses_.back()->get_code() == ErrorCode::kDataLoss &&
       std::ranges::count(get_status().problems(), pb::PROBLEM_CAUSE_TORN_BLOCKS, &pb::Problem::cause) > 0;
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_torn), "is_torn");
+  EXPECT_FALSE(is_torn);
+}
+
+TEST_F(HalfWriteTest, CorruptWriteThatWasReadBeforeARestartOfItsHolderIsTorn) {
+  serve_half_write_alone();
+  ASSERT_TRUE(read_block() == new_data_);
+  restart_holder_and_corrupt_write();
+  EXPECT_EQ(get_read_result(), ErrorCode::kDataLoss);
+}
+
+TEST_F(HalfWriteTest, CorruptWriteThatWasReadAfterAnImageOfItsHolderIsTorn) {
+  serve_half_write_alone();
+  Client& reader = attach(pb::ATTACHMENT_MODE_READ_ONLY);
+  simulation_.run_for(1s);
+  const std::shared_ptr<sim::Disk> image = first_->disk->clone();
+  manager_.reset();
+  ASSERT_TRUE(read_bytes(reader, kOffsetBytes) == new_data_);
+  reader.process.pause();
+  first_->shard.reset();
+  first_->disk->restore(*image);
+  first_->commit_counters = nullptr;
+  restart_manager();
+  start_target(*second_);
+  damage_blocks(*first_, kNewValue);
+  start_target(*first_);
+  simulation_.run_for(20s);
+  EXPECT_EQ(get_read_result(), ErrorCode::kDataLoss);
+}
+
+TEST_F(HalfWriteTest, PowerLossAfterTheLossOfATargetNeedsNoOperatorOnceTheWriterHasResent) {
+  add_majority();
+  const PendingStatus& status = start_half_write();
+  replace_first_replica();
+  fabric_.heal();
+  ASSERT_EQ(wait_for(status), ErrorCode::kOk);
+  wait_until_healthy();
+  writer_->process.pause();
+  reboot_members();
+  wait_until_healthy();
+  EXPECT_TRUE(read_block() == new_data_);
+}
+
+TEST_F(HalfWriteTest, RebootedMembersAwaitTheFormerReplicaWhileTheWriterMayResend) {
+  add_majority();
+  start_half_write();
+  replace_first_replica();
+  simulation_.run_for(3s);
+  writer_->process.pause();
+  fabric_.heal();
+  wait_until_healthy();
+  reboot_members();
+  simulation_.run_for(20s);
+  const pb::Problem problem = get_status().problems(0);
+  ASSERT_EQ(problem.wait_cause(), pb::WAIT_CAUSE_UNPROVEN_REPLICA);
+  EXPECT_THAT(problem.targets(), testing::ElementsAre(first_->process.get_name()));
+  pb::AdminRequest request;
+  request.mutable_confirm_drives();
+  run_admin(request);
+  wait_until_healthy();
+  EXPECT_EQ(get_read_result(), ErrorCode::kOk);
 }
 
 }  // namespace

@@ -13,6 +13,14 @@ class DamagedBlocksTest : public RecoveryTest {
   void write_unsettled(const std::vector<int>& target_indexes, uint32_t block, char fill) {
     write(target_indexes, make_write(block, take_version(), fill), false);
   }
+  // R11: the next superseded write of block 1 then adds no commit, so the write above it can be torn.
+  void list_superseded_write() {
+    const RawRequest lower_write = make_write(1, take_version(), 'a');
+    const RawRequest higher_write = make_write(1, take_version(), 'a');
+    write({0, 1}, higher_write, false);
+    write({0, 1}, lower_write);
+    write({0, 1}, higher_write);
+  }
   // Block 1 is torn, and block 2 of the same commit is intact.
   void tear_on_both_mirrors() {
     RawRequest request = make_write(1, take_version(), 't');
@@ -61,6 +69,7 @@ TEST_F(DamagedBlocksTest, UnrelatedTearsRollBackWithoutAnOperator) {
 }
 
 TEST_F(DamagedBlocksTest, RollbackKeepsAWriteThatTheTornOneSuperseded) {
+  list_superseded_write();
   const RawRequest superseded_write = make_write(1, take_version(), 's');
   write_unsettled({0}, 1, 't');
   write({0, 1}, superseded_write);
@@ -90,6 +99,7 @@ TEST_F(DamagedBlocksTest, MergeDoesNotCopyADamagedHalfWriteFromUnderATornBlock) 
 }
 
 TEST_F(DamagedBlocksTest, HigherTornVersionProvesNothingAboutALowerOne) {
+  list_superseded_write();
   const RawRequest superseded_write = make_write(1, take_version(), 's');
   write_unsettled({0}, 1, 't');
   write({0, 1}, superseded_write, false);

@@ -1,0 +1,31 @@
+# Restored members served old data before a former replica returned with the write
+
+**Found by** a tester, which is a model, on real processes.
+
+**Symptom.** A write reached one mirror, which crashed. While the manager was down, the two new members acknowledged its resend, and were then restored from
+images. They served the old block. The former mirror returned 3 s later with the write, and was deleted.
+
+**Cause.** A merge without a proof read only the former replicas that were reachable. An earlier attempt waited for every absent one, and was removed: each power
+loss after the loss of a target then needed an operator.
+
+**Fix.** The danger ends once no writer can resend a write of that time, and the metadata has the commits of those that were resent. So the group lists a
+replica that leaves, and asks its writers' nodes for the epoch of their oldest write and for the commits that they have seen. The list ends when all have
+answered or are fenced, usually within a second. Only until then does a merge without a proof wait for the listed replica, or for `confirm-drives`.
+
+**Rejected, by argument.** If members delayed each resend until the manager had stored its commit, no harmless history would wait. But a group that needs no change
+would then fail writes while the managers are down (G7). Adopting the write after the merge is too late for the reads in between.
+
+**Cost.** One query for each writing node and group, and two metadata writes, when a replica leaves. An operator is needed if a target is lost permanently, and all members
+lose power within that second, or while a writer's node has been absent and unfenced ever since. That harmless history equals the faulty one.
+
+The simulator met that wait in 7 of 2,000 seeds with `--destroy-data`. Its oracle now accepts it if a listed replica is destroyed and no member has a witness.
+
+**Tests.** `HalfWriteTest.RestoredMembersTakeAResentWriteFromAFormerReplicaThatReturnsLate`, which was an expected failure,
+`PowerLossAfterTheLossOfATargetNeedsNoOperatorOnceTheWriterHasResent` and `RebootedMembersAwaitTheFormerReplicaWhileTheWriterMayResend`.
+`test_restored_members_without_the_former_replica_that_has_the_write` asserted the old data, and now asserts the wait and the write.
+
+## What remains
+
+The merge takes no write that a fence of its volume or a restart of all replicas has followed (R11), because that would undo a fence. If the manager has stored no commit
+since the resend, that case is part of [the restore of all copies](../decisions/indistinguishable-restores.md). A node of an earlier release does not report
+its oldest write, so any answer of it counts. A metadata recovery forgets the list.

@@ -1,0 +1,39 @@
+# A salvage marked a block as lost that was intact below a fenced write
+
+**Found by** a tester, which is a model, on real processes.
+
+**Symptom.** A write W reached one mirror, which crashed, and its writer was fenced. The other mirror was lost during the rebuild. The salvage
+marked the block as lost, although the returned mirror had the acknowledged content P below W.
+
+**Cause.** Nothing proved that P was current. The mirror's report of received writes lacked W, but that left two histories open:
+
+| History | Why P is outdated | Evidence now |
+|---|---|---|
+| A repair brought W to the mirror, and a read returned it. | The report omits repairs and incomplete writes. | The mirror reports the highest such version of the epoch, from memory. |
+| A lower write U was superseded by W on the holder, stored on the mirror, and acknowledged. | The holder never stored U. | The holder stores the range before it replies to U, and erases it once the range is settled. |
+
+**Fix.** At the activation of a salvage, a source with a proof returns each block whose write both records exclude to its previous version. The
+salvage's own rules are unchanged. `model/fenced_writes.m` checks the rule, and finds a counterexample without either record.
+
+**Wrong guess.** The first version freed W at once. The simulator's check of R12 failed in seed 530001290, where the block was lost for another reason. The source
+now preserves its versions first.
+
+**Rejected, by argument.** Storing U under W changes the drive format. A repair by the client after each superseded write needs new nodes. Delaying the
+reply to U until W is settled never ends if a full drive has refused W.
+
+**Cost.** A write that an unsettled version supersedes waits for one more commit, if its range is new: at most 65 times in 5 s for each replica. Three optional
+fields. The proof needs feature level 4.
+
+**Tests.** `HalfWriteTest.SalvageKeepsTheContentBelowAFencedWrite`, which was an expected failure, and `FencedWriteTest`.
+
+## What remains lost until an acceptance
+
+| Case | Why | Could a record serve? |
+|---|---|---|
+| W has superseded a write, or a repair has brought it to the mirror. | The only copy of an acknowledged or read version may have been on the lost mirror. | Not needed for U, whose data is gone. Exact repairs could prove W itself. |
+| The mirror has had a repair of a higher version, or a full drive has refused a repair. | The report has one bound for each volume. | Yes, a set of versions. |
+| Over 64 ranges were superseded within 5 s, and the group has had unsettled blocks at each check since. | The holder's list has collapsed. | Yes, for a commit per superseded write. |
+| W is a discard. | The store does not keep zeros under a discard of several blocks, so the version below W is unknown. | Yes, in the store. |
+| The holder was not the first replica to leave, has rejoined since, or had unreadable blocks. Or the mirror has restarted, or remembers 256 intervals or more. | The records cover one epoch, and the mirror's is in memory. | Yes, for more records. |
+
+These fail reads, and return no wrong data. Nothing was built for them.

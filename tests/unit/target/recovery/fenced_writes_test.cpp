@@ -1,0 +1,103 @@
+// R11: a salvage uses the content below a fenced write only if no reply can have depended on that write.
+#include "unit/target/recovery/recovery_fixture.h"
+
+namespace twinblock::test {
+namespace {
+
+using testing::ElementsAre;
+
+// The write 'f' of blocks 0 and 1 has reached only target 0.
+class FencedWriteTest : public RecoveryTest {
+ protected:
+  FencedWriteTest() {
+    write({0, 1}, make_write(0, take_version(), 'a', 2));
+    simulation.run_for(2s);
+    lower_version = take_version();
+    fenced_version = take_version();
+    write({0}, make_write(0, fenced_version, 'f', 2), false);
+  }
+
+  // Target 2 replaces target 0, and copies nothing. Only the report of target 1 outlasts it.
+  void fence_writers() {
+    crash_target(0);
+    pb::VersionSet& kept_versions = *record.mutable_kept_versions();
+    kept_versions.set_last_report_epoch(1);
+    activate_epoch({{1}, {2, 2}});
+    volume.clear_attachments();
+    publish_volume();
+    pb::TargetUpdate update;
+    pb::RepairRequest& request = *update.add_repairs();
+    request.set_group_id(record.group_id());
+    request.set_epoch(record.epoch());
+    request.set_volume_id(to_integer(kVolumeId));
+    send_update(1, update);
+    simulation.run_for(2s);
+    const pb::ReceivedVersions& report = *targets[1]->results.received_versions().rbegin();
+    ASSERT_TRUE(report.has_highest_unlisted_version());
+    *kept_versions.mutable_series() = report.versions().series();
+    kept_versions.add_complete_volume_ids(report.fenced_volume_id());
+    *kept_versions.add_highest_unlisted_versions() = report.highest_unlisted_version();
+    record.mutable_fence_history()->set_first_unfenced_epoch(3);
+    crash_target(1);
+  }
+
+  std::vector<std::string> salvage_blocks(int destination_index = 2) {
+    start_target(0);
+    std::vector<Member> members{{.target_index = 0, .complete_through_epoch = 1},
+                                {.target_index = 2, .continuous_since_epoch = 2}};
+    if (destination_index == 2) std::ranges::reverse(members);
+    activate_epoch(members, pb::GROUP_PHASE_SALVAGING);
+    EXPECT_TRUE(wait_for_copy(destination_index));
+    return read_blocks(destination_index, {0, 1});
+  }
+
+  Version lower_version;
+  Version fenced_version;
+};
+
+TEST_F(FencedWriteTest, SalvageTakesThePreviousContentFromItsHolder) {
+  fence_writers();
+  EXPECT_THAT(salvage_blocks(), ElementsAre("a", "a"));
+}
+
+TEST_F(FencedWriteTest, HolderThatStoresTheSalvageReturnsToThePreviousContent) {
+  fence_writers();
+  EXPECT_THAT(salvage_blocks(0), ElementsAre("a", "a"));
+}
+
+TEST_F(FencedWriteTest, BlockInWhichItHasSupersededAnAcknowledgedWriteIsLost) {
+  write({0, 1}, make_write(1, lower_version, 'u'));
+  fence_writers();
+  EXPECT_THAT(salvage_blocks(), ElementsAre("a", "lost"));
+}
+
+TEST_F(FencedWriteTest, BlocksAreLostIfARepairHasBroughtItToTheMirror) {
+  RawRequest repair = make_write(0, fenced_version, 'f');
+  repair.header.opcode = Opcode::kRepairWrite;
+  ASSERT_EQ(call(1, repair).header.code, ErrorCode::kOk);
+  fence_writers();
+  EXPECT_THAT(salvage_blocks(), ElementsAre("lost", "lost"));
+}
+
+TEST_F(FencedWriteTest, DamagedPreviousContentIsNotSkipped) {
+  const RawRequest previous_write = make_write(0, take_version(), 'b');
+  write({0}, previous_write, false);
+  write({1}, previous_write);
+  write({0}, make_write(0, take_version(), 'g'), false);
+  write({0, 1}, make_write(5, take_version(), 'c'));
+  fence_writers();
+  corrupt_blocks(0, 'b');
+  EXPECT_THAT(salvage_blocks(), ElementsAre("lost", "a"));
+}
+
+TEST_F(FencedWriteTest, SupersededWriteIsForgottenOnceItsBlockIsSettled) {
+  write({0, 1}, make_write(1, lower_version, 'u'));
+  write({0, 1}, make_write(0, take_version(), 'b', 2));
+  simulation.run_for(6s);
+  write({0}, make_write(0, take_version(), 'g', 2), false);
+  fence_writers();
+  EXPECT_THAT(salvage_blocks(), ElementsAre("b", "b"));
+}
+
+}  // namespace
+}  // namespace twinblock::test
