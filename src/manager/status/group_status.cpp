@@ -113,7 +113,9 @@ void add_blocks_behind_failed_links(const ClusterState& state, ProblemList& prob
       pb::PROBLEM_CAUSE_TARGET_LINK_FAILED,
       fmt::format("{} blocks fail reads, and may be intact on {}, which other processes cannot reach",
                   block_count, fmt::join(holders, ", ")),
-      "wait while those replicas rejoin through the other members; if it lasts, restore their links");
+      fmt::format(
+          "wait while those replicas rejoin through the other members; if it lasts, restore the links of {}",
+          fmt::join(holders, ", ")));
   problem.set_severity(pb::SEVERITY_CRITICAL);
   problems.add_problem(std::move(problem), {.key = "blocks", .targets = holders, .groups = groups});
 }
