@@ -36,6 +36,8 @@ class SpaceBudget {
   uint64_t get_used_block_count() const;
   // Beside the reservations.
   bool has_capacity(uint64_t added_block_count, WriteClass write_class) const;
+  // Whether only the versions that unsettled writes have replaced take the capacity for that many new blocks.
+  bool is_capacity_held_by_versions(uint64_t added_block_count) const;
   // See BlockIo.
   uint64_t get_free_block_count(const StoreDrive& drive) const;
   // The same for the blocks of a lost map page, which may use the reserves of repairs and of versions.
@@ -93,6 +95,9 @@ class SpaceBudget {
   uint64_t get_metadata_bound(uint64_t added_entry_count) const;
   // The slots that metadata takes of the capacity and of its allowance.
   uint64_t count_charged_metadata_slots() const;
+  uint64_t count_charged_version_blocks() const {
+    return std::max(map_.get_version_counts().block_count, version_reserve_count_) - version_reserve_count_;
+  }
   uint32_t count_kept_zones(const SpaceRequest& request) const;
   uint64_t count_overwrite_slots() const;
   int64_t get_spare_slot_count(const SpaceRequest& request) const;

@@ -26,6 +26,8 @@ class SpaceManager {
   // is ordered behind the waiting write. So a write that blocks such an operation while no settle arrives
   // fails with kNotReady. The others keep their turn, or large writes would starve.
   Task<Status> wait_for_version_capacity(uint64_t block_count, const Operation& operation);
+  // For new blocks. Waits, for at most 2 s, while only replaced versions take their capacity.
+  Task<> wait_for_settled_capacity(uint64_t block_count);
   // Waits for a checkpoint that includes all entries so far.
   Task<Status> wait_for_checkpoint();
   void request_checkpoint();

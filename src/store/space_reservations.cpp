@@ -95,7 +95,9 @@ Task<Status> SpaceReservations::wait_for_capacity(BlockRange range, uint64_t blo
                              .entry_count = WriteBatch::get_entry_count_bound(range.block_count),
                              .data_block_count = block_count,
                              .adds_blocks = true};
-  for (bool has_awaited_checkpoint = false; state_.drive.get_failure().is_ok();) {
+  bool has_awaited_checkpoint = false;
+  bool has_awaited_settles = false;
+  while (state_.drive.get_failure().is_ok()) {
     if (!has_capacity()) {
       if (!has_awaited_checkpoint && !state_.map.is_block_count_exact()) {
         has_awaited_checkpoint = co_await space_.wait_for_full_merge(has_capacity);
@@ -103,6 +105,10 @@ Task<Status> SpaceReservations::wait_for_capacity(BlockRange range, uint64_t blo
       }
       if (budget.get_used_block_count() + block_count <= budget.get_capacity_block_count())
         co_return make_contention_error();
+      if (!std::exchange(has_awaited_settles, true)) {
+        co_await space_.wait_for_settled_capacity(block_count);
+        continue;
+      }
       co_return make_error(ErrorCode::kNoSpace, "drive {} is full", state_.drive.get_path());
     }
     // The capacity of a sparse file is worthless until its file system has provided the zones.

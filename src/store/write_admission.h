@@ -15,6 +15,7 @@ struct AdmissionFacts {
   // If so, a checkpoint would not show more capacity.
   bool is_block_count_exact = false;
   bool is_extent_count_exact = false;
+  bool is_capacity_held_by_versions = false;
 };
 
 constexpr bool has_all_capacity(const AdmissionFacts& facts) {
@@ -27,6 +28,7 @@ struct AdmissionProgress {
   bool are_discards_classified = false;
   bool has_awaited_checkpoint = false;
   bool has_awaited_commit = false;
+  bool has_awaited_settled_capacity = false;
 };
 
 enum class AdmissionStep : uint8_t {
@@ -35,6 +37,7 @@ enum class AdmissionStep : uint8_t {
   kClassifyDiscards,
   kAwaitCheckpoint,
   kAwaitSettles,
+  kAwaitSettledCapacity,
   kAwaitCommit,
   kAwaitFreeSpace,
   kRefuseData,
@@ -45,7 +48,10 @@ constexpr AdmissionStep decide_admission(const AdmissionFacts& facts, const Admi
   using enum AdmissionStep;
   if (!facts.has_capacity) {
     if (!progress.are_overwrites_known) return kFindOverwrites;
-    return progress.has_awaited_checkpoint || facts.is_block_count_exact ? kRefuseData : kAwaitCheckpoint;
+    if (!progress.has_awaited_checkpoint && !facts.is_block_count_exact) return kAwaitCheckpoint;
+    return facts.is_capacity_held_by_versions && !progress.has_awaited_settled_capacity
+               ? kAwaitSettledCapacity
+               : kRefuseData;
   }
   if (!facts.has_discard_capacity) {
     if (!progress.are_discards_classified) return kClassifyDiscards;

@@ -297,6 +297,33 @@ TEST_F(DriveTest, BusyConnectionDoesNotStarveAnother) {
   EXPECT_TRUE(simulation.run_until([&] { return busy_client.get_reply_count() == kWriteCount; }));
 }
 
+class UnsettledVersionsTest : public DriveTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(UnsettledVersionsTest, OverwritesOfAStoppedWriterFailNoWriteOfAnotherVolume) {
+  activate_epoch({{0}, {1}});
+  RawClient& writer = get_client(0, kWriter);
+  uint32_t write_count = 0;
+  // Until a write waits because the replaced versions fill the drive.
+  for (; writer.get_reply_count() == write_count && write_count < 1000; ++write_count) {
+    const RawRequest request = make_write(write_count % 16 * 64, {1, write_count + 1}, 'a', 64);
+    writer.send(request);
+    get_client(1, kWriter).send(request);
+    simulation.run_until([&] { return writer.get_reply_count() > write_count; }, 20ms);
+  }
+  ASSERT_GT(write_count, 200);
+  ASSERT_LT(writer.get_reply_count(), write_count);
+  RawRequest other_write = make_request(Opcode::kWrite, kOtherVolumeWriter, 0, 64);
+  other_write.add_run(0, 64, {1, 1}, 'o');
+  RawRequest reservation = make_request(Opcode::kReserveSpace, kOtherVolumeWriter, 0, 64);
+  reservation.add_run(0, 64, {1, 1}, 0);
+  if (GetParam()) {
+    EXPECT_EQ(get_code(0, reservation), ErrorCode::kOk);
+  }
+  EXPECT_EQ(get_code(0, other_write), ErrorCode::kOk);
+}
+
+INSTANTIATE_TEST_SUITE_P(WithAndWithoutReservation, UnsettledVersionsTest, testing::Bool());
+
 TEST_F(DriveTest, StopsReadingFromAPeerThatReadsNoReplies) {
   write({0, 1}, make_write(0, {1, 1}, 'a', 64));
   RawClient& client = get_client(0, kWriter);

@@ -246,10 +246,18 @@ class FullMirrorsDiscardTest : public SmallMirrorsTest {
   bool repair_next_discard(const std::vector<int>& target_indexes) {
     RawRequest request = make_write(last_block += 2, take_version(), 0);
     request.header.opcode = Opcode::kRepairWrite;
+    request.runs.front().flags |= added_flags;
     return try_write(target_indexes, request);
+  }
+  void fill_with_different_discards() {
+    for (const int index : {0, 1}) {
+      while (repair_next_discard({index})) {
+      }
+    }
   }
 
   uint32_t last_block = kFirstMissingBlock;
+  uint8_t added_flags = 0;
 };
 
 TEST_F(FullMirrorsDiscardTest, BothStoreTheMissingDiscardsAfterRepairsHaveUsedTheReserve) {
@@ -267,13 +275,20 @@ TEST_F(FullMirrorsDiscardTest, BothStoreTheMissingDiscardsAfterRepairsHaveUsedTh
   }
 }
 
+TEST_F(FullMirrorsDiscardTest, MergeOmitsUnacknowledgedDiscardsThatDoNotFit) {
+  added_flags = kRunUnsettled;
+  fill_with_different_discards();
+  activate_epoch({{0}, {1}}, pb::GROUP_PHASE_MERGING);
+  ASSERT_TRUE(wait_for_copy(0, 20s) && wait_for_copy(1, 20s));
+  activate_epoch({{0}, {1}});
+  EXPECT_EQ(call(0, make_request(Opcode::kRepairingRead, kReader, last_block - 2)).header.code,
+            ErrorCode::kOk);
+}
+
 using KnownIssueOfFullMirrors = FullMirrorsDiscardTest;
 
 TEST_F(KnownIssueOfFullMirrors, MergeCompletesIfAllDiscardsDiffer) {
-  for (const int index : {0, 1}) {
-    while (repair_next_discard({index})) {
-    }
-  }
+  fill_with_different_discards();
   activate_epoch({{0}, {1}}, pb::GROUP_PHASE_MERGING);
   const bool is_merged = wait_for_copy(0, 20s) || wait_for_copy(1, 1s);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_merged), "is_merged");
