@@ -25,7 +25,6 @@ def fill_drives(cluster, first_block):
                 first_block += 8
             except nbd.Error:
                 deadline = deadline or time.monotonic() + 2
-        handle.trim(8 * BLOCK_SIZE, first_block * BLOCK_SIZE)
 
 
 def start_with_omitted_data(start_cluster, damaged_leaves_by_target):
