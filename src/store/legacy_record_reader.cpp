@@ -136,7 +136,11 @@ class LegacyRecordReader final : public RecordReader {
     co_return may_have_record && !is_commit_incomplete(position.record_sequence);
   }
 
-  bool detects_interrupted_commits() const override { return watermark_.has_value(); }
+  // A power loss cannot damage the watermark, so its absence does not make a damaged commit an interrupted
+  // one.
+  bool detects_interrupted_commits() const override {
+    return superblock_.format_version == kWatermarkFormatVersion;
+  }
 
   bool is_commit_incomplete(uint64_t record_sequence) const override {
     return watermark_ && record_sequence > watermark_->record_sequence;

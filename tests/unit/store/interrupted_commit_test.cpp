@@ -57,6 +57,16 @@ TEST_F(InterruptedCommitTest, ZeroedWatermarkOfVersion2ProvesNothing) {
   EXPECT_TRUE(read(1).runs.at(0).has_flag(kRunTorn));
 }
 
+// R7: no power loss damages the watermark, so a mirror without a witness must not disprove the torn write.
+TEST_F(InterruptedCommitTest, DamagedWatermarkOfVersion2IsNoSignOfAPowerLoss) {
+  load_image(*this, "1.1.0", "two_writes");
+  ASSERT_EQ(corrupt_block(*disk, 1, 2), 1);
+  disk->flip_bit(kWatermarkOffset);
+  restart();
+  ASSERT_TRUE(read(1).runs.at(0).has_flag(kRunTorn));
+  EXPECT_TRUE(store->get_statistics().has_found_watermark);
+}
+
 TEST_F(InterruptedCommitTest, TornWriteAboveTheWatermarkOfVersion2IsDropped) {
   load_image(*this, "1.1.0", "two_writes");
   ASSERT_EQ(corrupt_block(*disk, 1, 2), 1);

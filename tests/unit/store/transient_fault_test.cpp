@@ -1,4 +1,6 @@
 // Reads that return wrong bytes from an intact medium.
+#include <gtest/gtest-spi.h>
+
 #include "unit/store/store_harness.h"
 
 namespace twinblock {
@@ -180,12 +182,17 @@ TEST_F(TransientFaultTest, BlocksOfALostPageSurviveSpaceReclaim) {
     EXPECT_TRUE(has_block(block, block == 50 ? 11 : 10)) << block;
 }
 
-TEST(LostPages, FullDriveKeepsAllOfThemWhileWritesLackSpace) {
-  StoreHarness harness(64 << 20);
-  uint32_t block_count = 0;
-  while (harness.try_write({block_count, 4, 10}).is_ok()) block_count += 4;
-  harness.simulation.run_for(5s);
-  const auto toggle_fault = [&] {
+// The map pages of the first 10,000 blocks of a full drive are damaged.
+class LostPages : public testing::Test {
+ protected:
+  void SetUp() override {
+    while (harness.try_write({block_count, 4, 10}).is_ok()) block_count += 4;
+    harness.simulation.run_for(5s);
+    toggle_fault();
+    ASSERT_EQ(harness.read(0, 10000, ReadMode::kMetadata).runs.at(0).flags, kRunSuspect);
+  }
+
+  void toggle_fault() {
     harness.stop();
     int page_count = 0;
     for (const uint64_t offset_bytes : harness.disk->list_written_pages()) {
@@ -198,9 +205,24 @@ TEST(LostPages, FullDriveKeepsAllOfThemWhileWritesLackSpace) {
     }
     EXPECT_GT(page_count, 80);
     harness.restart();
-  };
-  toggle_fault();
-  ASSERT_EQ(harness.read(0, 10000, ReadMode::kMetadata).runs.at(0).flags, kRunSuspect);
+  }
+
+  StoreHarness harness{64 << 20};
+  uint32_t block_count = 0;
+};
+
+using KnownIssueOfLostPages = LostPages;
+
+TEST_F(KnownIssueOfLostPages, CopyFromAMirrorReplacesAllOfThem) {
+  Status status;
+  for (uint32_t block = 0; block < 10000 && status.is_ok(); block += 4)
+    status = harness.try_write({block, 4, 10}, kSegment, WriteClass::kCatchUp).get_status();
+  const bool is_copied = status.is_ok();
+  EXPECT_TRUE(is_copied || status.get_code() == ErrorCode::kNoSpace);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_copied), "is_copied");
+}
+
+TEST_F(LostPages, FullDriveKeepsAllOfThemWhileWritesLackSpace) {
   uint32_t replaced_count = 0;
   while (harness.try_write({replaced_count, 4, 11}, kSegment, WriteClass::kCatchUp).is_ok())
     replaced_count += 4;
