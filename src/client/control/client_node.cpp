@@ -58,6 +58,9 @@ class Node final : public MultiQueueNode,
   }
   Task<Status> check_manager(Duration timeout) override;
   Task<Result<pb::AttachmentList>> list_attachments(pb::AttachmentQuery query, Duration timeout) override;
+  void set_new_leader_callback(const std::function<void()>& callback) override {
+    new_leader_callback_ = callback;
+  }
   Task<Result<pb::NodeRecordReply>> access_node_record(pb::NodeRecordRequest request,
                                                        Duration timeout) override;
   Task<Result<pb::AdminReply>> call_admin(pb::AdminRequest request, Duration timeout) override {
@@ -129,6 +132,7 @@ class Node final : public MultiQueueNode,
   Environment& environment_;
   PostFunction post_;
   std::string name_;
+  std::function<void()> new_leader_callback_;
   ConnectionPool connections_;
   GroupDirectory groups_;
   PauseClock clock_;
@@ -284,6 +288,7 @@ void Node::remove_attachment(AttachmentId attachment_id) { attachments_.erase(at
 void Node::on_leader_connected() {
   if (++session_count_ > 1) connections_.allow_mass_redial();
   register_node();
+  if (session_count_ > 1 && new_leader_callback_) new_leader_callback_();
 }
 
 void Node::register_node() {

@@ -57,6 +57,8 @@ class ClientNode {
   // Succeeds if a leader executes a request of this node.
   virtual Task<Status> check_manager(Duration timeout) = 0;
   virtual Task<Result<pb::AttachmentList>> list_attachments(pb::AttachmentQuery query, Duration timeout) = 0;
+  // Called after each registration with a leader but the first. That leader may have older metadata.
+  virtual void set_new_leader_callback(const std::function<void()>& /*callback*/) {}
   // Fails with kUnsupportedVersion until the cluster has feature level 4.
   virtual Task<Result<pb::NodeRecordReply>> access_node_record(pb::NodeRecordRequest /*request*/,
                                                                Duration /*timeout*/) {

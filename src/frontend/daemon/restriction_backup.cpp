@@ -17,7 +17,14 @@ RestrictionBackup::RestrictionBackup(Environment& environment, DaemonPlatform& p
       node_(node),
       key_(compute_socket_checksum(nbd_socket_path)),
       discards_stored_record_(discards_stored_record),
-      adopt_(std::move(adopt)) {}
+      adopt_(std::move(adopt)) {
+  // A request in progress is sent to that leader anyway.
+  node_.set_new_leader_callback([this] {
+    if (!stored_content_ || stored_content_->restrictions.empty()) return;
+    stored_content_.reset();
+    start_updates();
+  });
+}
 
 void RestrictionBackup::update_state(const pb::DaemonState& state) {
   content_ = {state.state_id(), list_crash_restrictions(state, ClientScope::kAll)};

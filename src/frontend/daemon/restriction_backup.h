@@ -20,6 +20,8 @@ class RestrictionBackup {
   // With `discards_stored_record`, it adopts nothing.
   RestrictionBackup(Environment& environment, DaemonPlatform& platform, ClientNode& node,
                     const std::string& nbd_socket_path, bool discards_stored_record, AdoptCallback adopt);
+  RestrictionBackup(const RestrictionBackup&) = delete;
+  ~RestrictionBackup() { node_.set_new_leader_callback({}); }
 
   // Call it with each saved state. The manager is updated in the background.
   void update_state(const pb::DaemonState& state);

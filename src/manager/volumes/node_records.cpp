@@ -13,7 +13,7 @@ constexpr size_t kMaxRecordBytes = kMaxMetadataValueBytes - 4096;
 constexpr Duration kContactPollInterval = 100ms;
 
 // The session of a process that has lost its power or network stays for a while, so only a later message
-// counts.
+// counts. One that has waited in its socket does not.
 Task<bool> has_running_writer(ClusterState& state, SessionId reader_id, pb::NodeRecord record) {
   const TimePoint start_time = state.get_time();
   for (;; co_await sleep_for(state.environment, kContactPollInterval)) {
@@ -21,10 +21,11 @@ Task<bool> has_running_writer(ClusterState& state, SessionId reader_id, pb::Node
     for (const uint64_t id : record.attachment_ids()) {
       const Attachment* attachment = state.find_attachment(id);
       if (attachment == nullptr || attachment->node == nullptr || attachment->node->id == reader_id) continue;
-      if (attachment->node->last_contact_time > start_time) co_return true;
-      has_session = true;
+      const TimePoint contact_time = attachment->node->last_contact_time;
+      if (contact_time > start_time + kContactPollInterval) co_return true;
+      has_session |= state.get_time() - contact_time < 2 * kNodeSilenceThreshold;
     }
-    if (!has_session || state.get_time() - start_time >= kNodeSilenceThreshold) co_return false;
+    if (!has_session) co_return false;
   }
 }
 
@@ -66,6 +67,10 @@ Task<Result<pb::ControlMessage>> access_node_record(ClusterState& state, Session
                          size_bytes, kMaxRecordBytes);
   }
   if (!exists && record.value().empty()) co_return message;
+  // Each node repeats its records to a new leader.
+  if (exists && record.value() == entry->second.stored->value() &&
+      std::ranges::equal(record.attachment_ids(), entry->second.stored->attachment_ids()))
+    co_return message;
   if (!exists) limit_record_count(state, prefix);
   record.set_path(path);
   record.set_revision(state.cluster->revision());

@@ -8,6 +8,7 @@ import pytest
 from frontend_support import Daemon, connect_nbd
 from harness.machine import TWINBLOCK, wait_until
 from pipelined_nbd_support import OLD_BLOCK, PipelinedNbdClient
+from recovery_support import lose_and_recover_metadata
 
 
 def start_daemon(cluster, peer_policy="direct"):
@@ -42,6 +43,20 @@ def test_restriction_outlasts_two_losses_and_the_leader_until_the_clients_are_fo
         daemon.start_without_state()
         assert has_own_name(daemon)
         assert daemon.process.terminate() == 0
+
+
+def test_running_daemon_restores_its_record_after_a_metadata_recovery(cluster):
+    daemon = start_daemon(cluster)
+    lose_and_recover_metadata(cluster)
+
+    def has_record():
+        paths = cluster.directory.glob("manager-1/metadata.db*")
+        return any(b"node-records/" in path.read_bytes() for path in paths)
+
+    wait_until(has_record, "the daemon's record")
+    crash_with_client(daemon)
+    daemon.start_without_state()
+    assert not has_own_name(daemon)
 
 
 @pytest.mark.parametrize("peer_policy", ["direct", "relay"])
