@@ -6,6 +6,7 @@ ResendRecords::ResendRecords(Environment& environment, const Attachment& attachm
                              const OperationGate& gate, std::unique_ptr<WriteRecordStorage> storage)
     : environment_(environment), attachment_(attachment), gate_(gate), writes_(std::move(storage)) {
   retain_matched_records();
+  check_sole_attachment();
 }
 
 void ResendRecords::remove_unreachable_writes(bool is_name_allowed) {
@@ -19,10 +20,21 @@ void ResendRecords::remove_client_writes(uint32_t client_id) {
       [&](const WriteTable::Entry& write) { return write.client_id == client_id; });
 }
 
-uint8_t ResendRecords::get_foreign_flags(uint32_t attach_count) const {
+// A new leader takes any incomplete fence for that of a peer, and a metadata recovery always starts one. It
+// has no peer to end if the attachment has been alone, and nobody has attached since.
+bool ResendRecords::check_sole_attachment() {
   const pb::VolumeState& volume = attachment_.get_volume_state();
-  const bool was_alone = volume.attachments_size() <= 1 && volume.total_attachment_count() <= 1 &&
-                         volume.attach_count() == attach_count;
+  if (volume.attachments_size() > 1) return false;
+  if (volume.total_attachment_count() <= 1) {
+    sole_attach_count_ = volume.attach_count();
+    return true;
+  }
+  return volume.has_unfenced_peer() && sole_attach_count_ == volume.attach_count();
+}
+
+uint8_t ResendRecords::get_foreign_flags(uint32_t attach_count) {
+  const bool was_alone =
+      check_sole_attachment() && attachment_.get_volume_state().attach_count() == attach_count;
   // Only an exclusive attachment excludes other writers.
   if (attachment_.get_mode() == pb::ATTACHMENT_MODE_EXCLUSIVE) return was_alone ? 0 : WriteRecord::kObserved;
   return was_alone ? 0 : kConflictFlags;

@@ -35,7 +35,7 @@ class ResendRecords {
   void mark_late_resend_refused() { has_refused_late_resend_ = true; }
 
   // Returns what other attachments may have done to a write that started at `attach_count`.
-  uint8_t get_foreign_flags(uint32_t attach_count) const;
+  uint8_t get_foreign_flags(uint32_t attach_count);
   // Stores in the abandoned writes what the attachments so far may have done to them. The next export takes
   // every attachment that it cannot account for as a writer. Precondition: Export::confirm_attachment()
   // succeeded.
@@ -52,6 +52,7 @@ class ResendRecords {
 
  private:
   bool is_overfull() const { return writes_.get_abandoned_count() > WriteTable::kMaxAbandonedCount; }
+  bool check_sole_attachment();
   // Whether it fails no resend, unless a later reservation aborts it.
   bool is_harmless(const WriteRecord& record) const;
 
@@ -61,7 +62,8 @@ class ResendRecords {
   WriteTable writes_;
   ClientProcessWatcher client_processes_{environment_, writes_};
   std::optional<TimePoint> matched_record_deadline_;  // Empty once it has passed.
-  uint64_t eviction_sequence_ = 0;  // WriteTable::get_abandon_sequence() at the last eviction.
+  uint64_t eviction_sequence_ = 0;             // WriteTable::get_abandon_sequence() at the last eviction.
+  std::optional<uint32_t> sole_attach_count_;  // When the volume last had no peer and no incomplete fence.
   bool has_refused_late_resend_ = false;
 };
 
