@@ -89,13 +89,19 @@ Task<Status> LeasedDrive::acquire_lease(std::string drive_uuid, NoSpaceCallback 
 }
 
 // The rewrite could hide a takeover, so it counts as a request, which a new owner has time to erase.
-Task<> LeasedDrive::wait_for_readable_slot() {
-  std::ignore = co_await write_nonce(*drive_, NonceSlot::kTakeoverRequest, nonce_, target_name_);
-  const TimePoint deadline = environment_.get_time() + kTakeoverDelay;
+Task<Status> LeasedDrive::wait_for_readable_slot() {
+  Status status = co_await write_nonce(*drive_, NonceSlot::kTakeoverRequest, nonce_, target_name_);
+  TimePoint deadline = environment_.get_time() + kTakeoverDelay;
   while (environment_.get_time() < deadline) {
     co_await sleep_for(environment_, kSlotPollInterval);
-    if ((co_await read_nonce(*drive_, NonceSlot::kTarget)).is_ok()) co_return;
+    if ((co_await read_nonce(*drive_, NonceSlot::kTarget)).is_ok()) break;
+    // A drive that fails every IO would fail the waiting write too. An idle one may recover.
+    if (status.get_code() != ErrorCode::kIoError || !is_write_waiting()) continue;
+    status = co_await write_nonce(*drive_, NonceSlot::kTakeoverRequest, nonce_, target_name_);
+    if (status.get_code() == ErrorCode::kIoError) co_return status;
+    deadline = environment_.get_time() + kTakeoverDelay;
   }
+  co_return Status();
 }
 
 Task<Status> LeasedDrive::verify_ownership() {
@@ -109,7 +115,7 @@ Task<Status> LeasedDrive::verify_ownership() {
   if (!owner.is_ok() && request.is_ok()) request = co_await read_nonce(*drive_, NonceSlot::kTakeoverRequest);
   // The store decides whether an unreadable drive has failed.
   while (!owner.is_ok() && !request.is_ok()) {
-    co_await wait_for_readable_slot();
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await wait_for_readable_slot());
     owner = co_await read_nonce(*drive_, NonceSlot::kTarget);
     request = co_await read_nonce(*drive_, NonceSlot::kTakeoverRequest);
     TWINBLOCK_CO_RETURN_IF_ERROR(failure_);
@@ -153,7 +159,7 @@ Task<> LeasedDrive::renew_lease(TimePoint required_time) {
   if (!is_needed()) co_return;
   const TimePoint start_time = environment_.get_time();
   if (Status status = co_await verify_ownership(); !status.is_ok()) failure_ = std::move(status);
-  if (last_required_time_ >= lease_end_time_) ++awaited_renewal_count_;
+  if (is_write_waiting()) ++awaited_renewal_count_;
   lease_end_time_ = start_time + kLeaseDuration;
 }
 

@@ -63,7 +63,8 @@ class LeasedDrive final : public WriteFilteringDrive {
   }
   bool is_foreign(const Result<uint64_t>& nonce) const;
   Task<Status> check_request();
-  Task<> wait_for_readable_slot();
+  bool is_write_waiting() const { return last_required_time_ >= lease_end_time_; }
+  Task<Status> wait_for_readable_slot();
   // Erases a takeover request by overwriting it with nonce_, and rewrites a slot that is unreadable.
   Task<Status> verify_ownership();
   // Fails if the medium has the superblock of another drive.

@@ -97,6 +97,13 @@ TEST_F(LeasedDriveTest, OwnerRewritesBothUnreadableSlots) {
   EXPECT_TRUE(can_write(owner));
 }
 
+TEST_F(LeasedDriveTest, IdleOwnerOutlastsAFailureOfEveryIo) {
+  disk->faults.failing_read_count = disk->faults.failing_write_count = UINT32_MAX;
+  simulation.run_for(10s);
+  disk->faults = {};
+  EXPECT_TRUE(can_write(owner));
+}
+
 TEST_F(LeasedDriveTest, WriteThatAwaitsAStalledRenewalNoticesATakeover) {
   first_process.pause();
   simulation.run_for(5s);
@@ -229,6 +236,14 @@ TEST_F(KnownIssueOfSlowDrives, SerialDeviceIsNotHung) {
   bool is_hung = false;
   for (uint32_t block = 0; block < 10 && !is_hung; ++block) is_hung = is_hung_after_write(block, 10s);
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_hung), "is_hung");
+}
+
+TEST_F(SlowLeasedDrive, DriveThatFailsEveryIoAfterItsLeaseHasEndedIsFailed) {
+  cluster.simulation.run_for(1s);
+  faults.failing_read_count = faults.failing_write_count = UINT32_MAX;
+  cluster.simulation.run_for(10s);
+  EXPECT_FALSE(is_hung_after_write(0, 10s));
+  EXPECT_EQ(target.heartbeat.drives(0).health(), pb::DRIVE_HEALTH_FAILED);
 }
 
 }  // namespace
