@@ -28,6 +28,37 @@ TEST_F(PreparedStopTest, HalfOfTheTargetsLeaveAMajority) {
   EXPECT_TRUE(wait_for_health("unavailable"));
 }
 
+TEST_F(PreparedStopTest, StopBesideTwoDeadTargetsLeavesAMajority) {
+  options.groups_per_volume = 1;
+  start_cluster(5);
+  create_volume("v");
+  create_volume("w");
+  std::vector<StubTarget*> dead_targets;
+  for (const char* name : {"v", "w"})
+    dead_targets.push_back(&get_target(show_volume(name).groups(0).replicas(0).target_name()));
+  StubTarget& spare = *std::ranges::find(targets, 0, &StubTarget::count_replicas);
+  set_copies_completing(false);
+  for (StubTarget* target : dead_targets) target->crash();
+  simulation.run_for(15s);
+  expect_admin(
+      fmt::format("change_target {{ target_name: '{}' action: TARGET_ACTION_PREPARE_STOP }}", spare.name));
+  spare.crash();
+  simulation.run_for(15s);
+  EXPECT_EQ(get_status().health(), "degraded");
+  ASSERT_TRUE(attach(add_node("a"), "EXCLUSIVE").is_ok());
+  expect_admin("fence_node { volume_name: 'v' node_name: 'a' }");
+
+  // The three that were absent are no majority any more.
+  crash_manager(0);
+  for (StubTarget& target : targets) {
+    const bool was_absent = &target == &spare || std::ranges::count(dead_targets, &target) > 0;
+    was_absent ? target.start() : target.crash();
+  }
+  start_manager_process(0);
+  simulation.run_for(15s);
+  EXPECT_EQ(run_admin("delete_volume { name: 'w' }").get_code(), ErrorCode::kUnavailable);
+}
+
 TEST_F(PreparedStopTest, ClusterStopSealsTheTargetsThatReturnFromAPartition) {
   start(5);
   for (StubTarget& target : targets) {
