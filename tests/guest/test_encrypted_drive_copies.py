@@ -2,13 +2,11 @@
 
 import pytest
 
-from harness.known_issue import expect_defect, known_issue
 from storage_server import get_config_option
 
 pytestmark = pytest.mark.xdist_group("encrypted_drive_copies")
 
 
-@known_issue("`drive unlock` opens the device that udev has linked last for the LUKS UUID")
 def test_unlock_does_not_prefer_a_copy_to_the_original(server):
     server.create_cluster(2)
     server.run_script("create_disk 1")
@@ -27,5 +25,4 @@ def test_unlock_does_not_prefer_a_copy_to_the_original(server):
         dmsetup deps -o devname
         """
     )
-    with expect_defect():
-        assert "(loop2)" not in mapping_table
+    assert "(loop2)" not in mapping_table and "(loop1)" in mapping_table

@@ -27,6 +27,8 @@
 namespace twinblock {
 namespace {
 
+constexpr const char* kDeviceIdDirectory = "/dev/disk/by-id";
+constexpr const char* kDeviceUuidDirectory = "/dev/disk/by-uuid";
 constexpr Duration kDevicePollInterval = 1s;
 constexpr uint64_t kZeroingStepBytes = 1 << 30;  // A signal interrupts no single request.
 constexpr size_t kKeyBytes = 64;                 // AES-256-XTS.
@@ -47,7 +49,21 @@ void store_library_error(int level, const char* message, void* /*context*/) {
 }
 
 // A search of all devices would wait for one that is hung.
-std::string get_device_link(const std::string& luks_uuid) { return "/dev/disk/by-uuid/" + luks_uuid; }
+std::string get_device_link(const std::string& luks_uuid) {
+  return fmt::format("{}/{}", kDeviceUuidDirectory, luks_uuid);
+}
+
+// Prefers a name that a renumbering of the devices does not change.
+std::string find_stable_path(const std::string& device_path) {
+  std::error_code error;
+  const std::filesystem::path path = std::filesystem::absolute(device_path, error);
+  if (path.parent_path() == kDeviceIdDirectory) return path;
+  const std::filesystem::path device = std::filesystem::canonical(path, error);
+  for (const auto& link : std::filesystem::directory_iterator(kDeviceIdDirectory, error)) {
+    if (std::filesystem::canonical(link, error) == device) return link.path();
+  }
+  return path.parent_path() == kDeviceUuidDirectory ? device : path;
+}
 
 // libcryptsetup returns a negative error number.
 Status check_result(int result, const std::string& operation) {
@@ -243,6 +259,7 @@ Status DriveKeys::encrypt_device(const std::string& device_path, const std::stri
                                             key.data(), key.size(), &parameters),
                                "cannot write a LUKS2 header to " + device_path);
   if (status.is_ok()) status = write_private_file(directory / "uuid", crypt_get_uuid(device->get()));
+  if (status.is_ok()) status = write_private_file(directory / "device", find_stable_path(device_path));
   if (status.is_ok()) status = write_private_file(directory / "key", key);
   if (status.is_ok()) status = sync_parent_directory(directory);
   if (status.is_ok()) status = sync_parent_directory(directory_);
@@ -251,11 +268,31 @@ Status DriveKeys::encrypt_device(const std::string& device_path, const std::stri
   return status;
 }
 
+// A copy has the same UUID, and udev links the device that it has seen last.
+std::string DriveKeys::find_device(const std::string& mapped_path, const std::string& luks_uuid) const {
+  std::string link_path = get_device_link(luks_uuid);
+  const std::filesystem::path record_path = get_key_directory(mapped_path) / "device";
+  const Result<std::string> original_path = read_small_file(record_path);
+  if (!original_path.is_ok()) {
+    // The key is from an earlier release.
+    if (is_mapping_of(mapped_path, link_path))
+      std::ignore = write_private_file(record_path, find_stable_path(link_path));
+    return link_path;
+  }
+  std::error_code error;
+  if (!is_existing_path(*original_path) ||
+      std::filesystem::canonical(*original_path, error) == std::filesystem::canonical(link_path, error) ||
+      probe_drive_identity(*original_path).get_code() == ErrorCode::kTimeout)
+    return link_path;
+  const std::optional<LuksHeader> header = read_luks_header(*original_path);
+  return header && header->uuid == luks_uuid ? *original_path : link_path;
+}
+
 Status DriveKeys::unlock_drive(const std::string& mapped_path) const {
   const bool has_mapping = is_existing_path(mapped_path);
   const Result<std::string> uuid = read_luks_uuid(mapped_path);
   if (!uuid.is_ok()) return has_mapping ? Status() : uuid.get_status();
-  const std::string device_path = get_device_link(*uuid);
+  const std::string device_path = find_device(mapped_path, *uuid);
   if (has_mapping) {
     const Result<bool> is_removed = remove_stale_mapping(mapped_path, device_path);
     if (!is_removed.is_ok() || !*is_removed) return is_removed.get_status();

@@ -52,6 +52,8 @@ class DriveKeys {
 
  private:
   std::filesystem::path get_key_directory(const std::string& mapped_path) const;
+  // The device on which the drive was encrypted, if that still has its UUID, and otherwise any that has.
+  std::string find_device(const std::string& mapped_path, const std::string& luks_uuid) const;
   bool is_name_used(const std::string& mapped_path) const;
 
   std::filesystem::path directory_;
