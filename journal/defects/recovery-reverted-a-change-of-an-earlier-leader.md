@@ -1,6 +1,6 @@
 # A second recovery reverted a change of an earlier leader
 
-**Found by** a tester, which is a model, by reading. It is a regression of the content version.
+**Found by** a tester, which is a model, by reading, and then shown by another on real processes. It is a regression of the content version.
 
 **Symptom.** During an upgrade, a forced recovery restored an outdated volume record, and a leader of 1.2.0 then resized the volume. When the missed drives had
 returned, the complete recovery chose their record, and so reverted the resize.
@@ -15,4 +15,4 @@ record without a content version.
 **Cost.** 6 bytes in each record that changes during an upgrade.
 
 **Test.** `VolumeIdentityTest.ChangeOfAnEarlierLeaderOutranksARecordThatARecoveryMissed` compares records that the manager has written. It failed with the checksum ignored.
-The sequence was not run with processes of both releases.
+`test_second_recovery_keeps_the_resize_of_a_previous_leader`, by the tester, runs the sequence with processes of both releases, and failed without the fix.

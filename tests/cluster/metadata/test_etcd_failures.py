@@ -8,6 +8,7 @@ import subprocess
 import time
 import tomllib
 
+import nbd
 import pytest
 
 from drive_support import read_block
@@ -51,6 +52,17 @@ def test_standby_takes_over_when_an_etcd_member_freezes_with_the_leader(start_cl
     elapsed_seconds = time.monotonic() - start_time
     print(f"the next commit took {elapsed_seconds:.2f} s")
     assert cluster.get_leader() != old_leader and elapsed_seconds < get_stall_limit_seconds(3)
+
+
+def has_read_timed_out(handle):
+    """Any other failure of the read fails the test."""
+    start_time = time.monotonic()
+    try:
+        handle.pread(4096, 0)
+        return False
+    except nbd.Error as error:
+        assert error.errno == "EIO" and 5 < time.monotonic() - start_time < 10 + get_stall_limit_seconds(5)
+        return True
 
 
 def count_terms(cluster):
@@ -110,32 +122,32 @@ def long_election_timeout(tmp_path, monkeypatch):
     monkeypatch.setenv("PATH", str(tmp_path), prepend=":")
 
 
-def kill_target_with_1500_ms_per_etcd_sync(start_cluster):
-    """Returns a function that checks the failover."""
+def test_leader_stays_and_fails_a_target_over_with_1500_ms_per_etcd_sync(
+    long_election_timeout, start_cluster
+):
     cluster = start_cluster(managers=3, targets=3, groups_per_volume=1)
     handle = connect_nbd(cluster.serve(cluster.create_volume("data")).get_uri())
     expected_term_count, target_id = count_terms(cluster), cluster.get_replica_targets("data")[0]
     start_sync_delay(cluster, 1500)
     cluster.kill(target_id)
-
-    def check_failover(timeout_seconds):
-        wait_until(lambda: read_block(handle, 0), "the failover", timeout_seconds=timeout_seconds)
-        assert count_terms(cluster) == expected_term_count
-
-    return check_failover
+    wait_until(lambda: read_block(handle, 0), "the failover", timeout_seconds=120)
+    assert count_terms(cluster) == expected_term_count
 
 
-def test_leader_stays_and_fails_a_target_over_with_1500_ms_per_etcd_sync(
-    long_election_timeout, start_cluster
-):
-    kill_target_with_1500_ms_per_etcd_sync(start_cluster)(timeout_seconds=120)
-
-
-@known_issue("an etcd whose syncs outlast its election timeout may elect no leader", is_strict=False)
+@known_issue("an etcd whose syncs outlast its election timeout elects no leader within the IO timeout")
 def test_target_fails_over_with_etcd_syncs_above_its_election_timeout(start_cluster):
-    check_failover = kill_target_with_1500_ms_per_etcd_sync(start_cluster)
+    cluster = start_cluster(managers=3, targets=3, groups_per_volume=1)
+    handle = connect_nbd(cluster.serve(cluster.create_volume("data")).get_uri())
+    target_id, member_id = cluster.get_replica_targets("data")[0], find_etcd_leader(cluster)
+    # An election takes two syncs in sequence, and a commit a third.
+    tracers = start_sync_delay(cluster, 4000)
+    cluster.kill(member_id, target_id)
+    has_timed_out = has_read_timed_out(handle)
+    for tracer in tracers:
+        tracer.terminate()
+    wait_until(lambda: read_block(handle, 0), "the failover with fast syncs")
     with expect_defect():
-        check_failover(timeout_seconds=35)
+        assert not has_timed_out
 
 
 def test_leader_stays_and_reports_the_latency_with_10_s_per_etcd_sync(start_cluster):
@@ -154,9 +166,10 @@ def test_leader_stays_and_fails_a_target_over_with_10_s_per_etcd_sync(start_clus
     leader_id, target_id = cluster.get_leader(), cluster.get_replica_targets("data")[0]
     start_sync_delay(cluster, 10_000)
     cluster.kill(target_id)
-    data = read_block(handle, 0)
+    has_timed_out = has_read_timed_out(handle)
+    assert " ended: " not in cluster.read_log(leader_id)
     with expect_defect():
-        assert data is not None and " ended: " not in cluster.read_log(leader_id)
+        assert not has_timed_out
 
 
 def test_standby_waits_for_the_published_lease_although_etcd_is_fast(start_cluster):
@@ -193,8 +206,8 @@ def test_target_fails_over_while_current_keys_exceed_the_quota(start_cluster, mo
     monkeypatch.setenv("ETCD_QUOTA_BACKEND_BYTES", str(4 << 20))
     cluster.start()
     cluster.kill(target_id)
-    data = read_block(handle, 0)
+    has_timed_out = has_read_timed_out(handle)
     run_etcdctl(cluster, "del", "--prefix", "filler-").check_returncode()
     wait_until(lambda: read_block(handle, 0), "the failover after the deletion")
     with expect_defect():
-        assert data is not None
+        assert not has_timed_out

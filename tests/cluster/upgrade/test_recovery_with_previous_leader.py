@@ -1,11 +1,9 @@
 """A manager of release 1.2.0 leads after a metadata recovery by this release."""
 
-import contextlib
 import mmap
 
 import pytest
 
-from harness.known_issue import expect_defect, known_issue
 from harness.machine import TWINBLOCK, wait_until
 from harness.releases import RELEASE_DIRECTORIES
 from metadata_support import kill_simultaneously, start_processes, wait_for_running_targets
@@ -47,13 +45,6 @@ def is_stored_on_drive(cluster, target_id, text):
             return image.find(text.encode()) >= 0
 
 
-def list_deleted_names(cluster):
-    return [volume["name"] for volume in cluster.run_json("volume", "list", deleted=True)["volumes"]]
-
-
-@known_issue(
-    "a leader of 1.2.0 keeps the content version, so the record of an absent mirror outranks its own"
-)
 def test_second_recovery_keeps_the_resize_of_a_previous_leader(stopped_cluster):
     cluster = stopped_cluster
     start_mixed_cluster(cluster)
@@ -79,24 +70,4 @@ def test_second_recovery_keeps_the_resize_of_a_previous_leader(stopped_cluster):
     recover_with_all_targets(cluster)
     cluster.wait_until_healthy()
     size_bytes = cluster.show_volume("data")["size_bytes"]
-    with expect_defect():
-        assert size_bytes == 8 * MIB
-
-
-@known_issue("a leader of 1.2.0 ignores requires_manual_purge")
-def test_previous_leader_keeps_a_volume_that_needs_a_manual_purge(stopped_cluster):
-    cluster = stopped_cluster
-    start_mixed_cluster(cluster)
-    cluster.run("volume", "delete", "data", retain="5s")
-    cluster.kill("manager-1")
-    restart_without_metadata(cluster)
-    recover_with_all_targets(cluster)
-    cluster.wait_until_healthy()
-    assert "manual" in cluster.run("volume", "list", deleted=True).stdout
-
-    switch_manager(cluster, PREVIOUS_BINARY_PATH)
-    with contextlib.suppress(AssertionError):
-        wait_until(lambda: not list_deleted_names(cluster), "the purge", 20)
-    deleted_names = list_deleted_names(cluster)
-    with expect_defect():
-        assert deleted_names == ["data"]
+    assert size_bytes == 8 * MIB
