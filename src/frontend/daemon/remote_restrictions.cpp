@@ -5,18 +5,12 @@
 
 #include "base/checksum.h"
 #include "base/files.h"
+#include "base/persistent_directory.h"
 #include "frontend/daemon/nbd_names.h"
 #include "frontend/daemon/saved_state.h"
 
 namespace twinblock {
 namespace {
-
-std::filesystem::path get_persistent_directory() {
-  if (const char* directory = std::getenv("TWINBLOCK_PERSISTENT_DIRECTORY")) return directory;
-  const char* home_directory = std::getenv("HOME");
-  if (geteuid() == 0 || home_directory == nullptr) return "/var/lib/twinblock-node";
-  return std::filesystem::path(home_directory) / ".local/state/twinblock";
-}
 
 Status write_restrictions(const std::filesystem::path& path, const RestrictionTable& restrictions) {
   // If a power loss undoes the removal, an export only gets a new name.

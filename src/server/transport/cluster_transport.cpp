@@ -16,7 +16,8 @@ Result<std::unique_ptr<ClusterTransport>> ClusterTransport::create(
   if (!control.is_ok()) return control.get_status();
   auto data = create_tls_network(environment, network, config.credential, config.data_encryption);
   if (!data.is_ok()) return data.get_status();
-  transport->control_ = add_revocation_list(environment, std::move(*control), config.revocation_directories);
+  transport->control_ = add_revocation_list(environment, std::move(*control), config.revocation_directories,
+                                            config.credential.cluster_id);
   transport->data_ = std::move(*data);
   return transport;
 }

@@ -7,6 +7,7 @@
 #include <fstream>
 
 #include "base/files.h"
+#include "base/persistent_directory.h"
 #include "base/quoted_text.h"
 #include "io/task_scope.h"
 
@@ -18,10 +19,13 @@ constexpr const char* kRevokedListFileName = "revoked-serials.txt";
 class RevocationNetwork final : public Network {
  public:
   RevocationNetwork(UringEnvironment& environment, std::unique_ptr<Network> network,
-                    const std::vector<std::filesystem::path>& directories)
+                    const std::vector<std::filesystem::path>& directories,
+                    std::filesystem::path fallback_directory)
       : environment_(environment),
         network_(std::move(network)),
         output_directory_(directories.back()),
+        fallback_directory_(std::move(fallback_directory)),
+        serials_(list_recorded_revocations(fallback_directory_)),
         writer_(environment) {
     for (const auto& directory : directories) serials_.merge(list_recorded_revocations(directory));
   }
@@ -42,11 +46,21 @@ class RevocationNetwork final : public Network {
   }
 
  private:
+  // A container often has its credential on a read-only mount.
+  Status save_serials(const std::set<uint64_t>& serials) const {
+    const Status status = record_revocations(output_directory_, serials);
+    if (status.is_ok()) return {};
+    Status fallback_status = create_private_directory(fallback_directory_);
+    if (fallback_status.is_ok()) fallback_status = record_revocations(fallback_directory_, serials);
+    return fallback_status.is_ok() ? Status()
+                                   : make_error(status.get_code(), "{}; {}", status, fallback_status);
+  }
+
   Task<> write_list() {
     while (!unsaved_serials_.empty()) {
       const std::set<uint64_t> serials = std::exchange(unsaved_serials_, {});
       Status status;
-      co_await environment_.run_blocking([&] { status = record_revocations(output_directory_, serials); });
+      co_await environment_.run_blocking([&] { status = save_serials(serials); });
       if (!status.is_ok()) spdlog::warn("a restart will forget {} revocations: {}", serials.size(), status);
     }
   }
@@ -54,6 +68,7 @@ class RevocationNetwork final : public Network {
   UringEnvironment& environment_;
   std::unique_ptr<Network> network_;
   std::filesystem::path output_directory_;
+  std::filesystem::path fallback_directory_;
   std::set<uint64_t> serials_;
   std::set<uint64_t> unsaved_serials_;
   TaskScope writer_;
@@ -92,9 +107,11 @@ Status record_revocations(const std::filesystem::path& directory, const std::set
 }
 
 std::unique_ptr<Network> add_revocation_list(UringEnvironment& environment, std::unique_ptr<Network> network,
-                                             const std::vector<std::filesystem::path>& directories) {
+                                             const std::vector<std::filesystem::path>& directories,
+                                             const std::string& cluster_id) {
   if (directories.empty()) return network;
-  return std::make_unique<RevocationNetwork>(environment, std::move(network), directories);
+  return std::make_unique<RevocationNetwork>(environment, std::move(network), directories,
+                                             get_persistent_directory() / ("cluster-" + cluster_id));
 }
 
 }  // namespace twinblock

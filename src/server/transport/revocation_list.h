@@ -19,7 +19,9 @@ std::set<uint64_t> list_recorded_revocations(const std::filesystem::path& direct
 Status record_revocations(const std::filesystem::path& directory, const std::set<uint64_t>& serials);
 
 // Wraps `network`. It reads the lists of all `directories` now, and saves to the last one in the background.
+// If that fails, it uses a list for `cluster_id` in the persistent directory.
 std::unique_ptr<Network> add_revocation_list(UringEnvironment& environment, std::unique_ptr<Network> network,
-                                             const std::vector<std::filesystem::path>& directories);
+                                             const std::vector<std::filesystem::path>& directories,
+                                             const std::string& cluster_id);
 
 }  // namespace twinblock
