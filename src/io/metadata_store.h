@@ -54,6 +54,8 @@ class MetadataStore {
   virtual Task<uint64_t> acquire_leadership(uint64_t minimum_term) = 0;
   // Ends the term. In the next elections, this manager lets the other managers go first.
   virtual void yield_leadership() {}
+  // During acquire_leadership(): whether this manager has read the state of the election.
+  virtual bool has_read_election() const { return true; }
   // Whether a standby may have taken over, although wait_until_leadership_lost() has not returned yet.
   virtual bool is_lease_expired() const { return false; }
   // Returns when another manager has taken over, or the store has been unreachable for the lease time.

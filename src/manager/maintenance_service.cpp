@@ -14,6 +14,7 @@
 #include "manager/volumes/node_service.h"
 #include "protocol/group_record.h"
 #include "protocol/names.h"
+#include "protocol/status_states.h"
 
 namespace twinblock::manager {
 namespace {
@@ -200,6 +201,20 @@ Task<Result<pb::AdminReply>> MaintenanceService::change_target(pb::ChangeTarget 
   co_return reply;
 }
 
+void MaintenanceService::add_restart_states(pb::ClusterStatus& status) const {
+  for (pb::TargetStatus& entry : *status.mutable_targets()) {
+    const Target& target = state_.targets.at(entry.id());
+    entry.set_last_host(target.stored->last_host());
+    entry.set_is_silent(parse_target_state(entry.state()) == TargetState::kDown &&
+                        (target.stored->may_be_running() || !target.shards.empty()));
+    entry.set_is_restart_pending(std::ranges::any_of(target.drives, [](const auto& drive) {
+      const pb::StoredDrive& stored = *drive.second->stored;
+      return stored.is_stopping() && stored.incarnation() != 0 &&
+             stored.restarting_incarnation() == stored.incarnation();
+    }));
+  }
+}
+
 void MaintenanceService::cancel_stop(Drive& drive) {
   if (!drive.stored->is_stopping()) return;
   state_.edit_drive(drive).set_is_stopping(false);
@@ -235,6 +250,10 @@ Task<Result<std::string>> MaintenanceService::prepare_stop(pb::ChangeTarget requ
         if (!drive->stored->is_stopping()) marked_uuids.insert(drive->get_uuid());
         if (request.deferral_seconds() != 0 || !drive->stored->is_stopping())
           state_.edit_drive(*drive).set_stop_deferral_seconds(request.deferral_seconds());
+        // An operator's stop outlasts a restart. The target's own request is part of either.
+        if (!drive->stored->is_stopping() || (!request.is_restart() && request.incarnation() == 0))
+          state_.edit_drive(*drive).set_restarting_incarnation(
+              request.is_restart() ? drive->stored->incarnation() : 0);
         state_.edit_drive(*drive).set_is_stopping(true);
         drive->stop_deadline = state_.get_time() + drive->get_stop_deferral();
         detector_.update_availability(*drive);

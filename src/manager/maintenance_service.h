@@ -14,6 +14,8 @@ class MaintenanceService {
       : state_(state), mover_(state, placement), detector_(detector) {}
 
   Task<Result<pb::AdminReply>> change_target(pb::ChangeTarget request, CommandExecution execution);
+  // Adds what `target restart` needs to know of each target.
+  void add_restart_states(pb::ClusterStatus& status) const;
   pb::AdminReply start_rebalance();
   pb::AdminReply plan_rebalance();
   pb::AdminReply cancel_rebalance();

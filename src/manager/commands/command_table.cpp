@@ -99,12 +99,28 @@ Task<Status> prepare_volume_update(Call call) {
   co_return co_await wait_for_attachment_evidence(call, update.name());
 }
 
+// A provisioner may not delete, so it may not end a protection from deletion either.
+ReplyTask update_volume(Call call) {
+  pb::UpdateVolume update = call.request.update_volume();
+  if (call.peer.role == Role::kProvisioner && update.has_is_protected() && !update.is_protected()) {
+    const auto volume = call.leader.state.find_volume_by_name(update.name());
+    if (volume.is_ok() && (*volume)->get_record().is_protected()) {
+      co_return make_error(ErrorCode::kPermissionDenied,
+                           "permission denied: credential {} may not remove the protection of volume {}",
+                           format_principal(call.peer), update.name());
+    }
+    update.clear_is_protected();  // An administrator can protect the volume during a resize.
+  }
+  co_return co_await call.leader.volumes.update_volume(std::move(update), call.request.idempotency_key());
+}
+
 ReplyTask get_status(Call call) {
   pb::AdminReply reply;
   if (call.request.is_health_query()) {
     *reply.mutable_status() = call.leader.status.build_health_summary();
   } else {
     *reply.mutable_status() = call.leader.status.build_status(call.request.get_status());
+    call.leader.maintenance.add_restart_states(*reply.mutable_status());
     reply.mutable_status()->set_target_set_id(build_target_set(call.leader.state).compute_id());
     reply.mutable_status()->set_command_sequence(call.leader.state.commands.get_committed_sequence());
   }
@@ -229,9 +245,7 @@ constexpr Command kCommands[] = {
      .deduplication = Deduplication::kResumable,
      .check = check_volume_update,
      .prepare = prepare_volume_update,
-     .execute = [](Call call) -> ReplyTask {
-       return call.leader.volumes.update_volume(call.request.update_volume(), call.request.idempotency_key());
-     }},
+     .execute = update_volume},
     {.command = Request::kDeleteVolume,
      .deduplication = Deduplication::kResumable,
      .check = require_majority,

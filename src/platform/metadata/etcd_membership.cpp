@@ -53,6 +53,18 @@ Status check_peer_url(const json& members, const std::string& name, const std::s
   return {};
 }
 
+// etcd allows one learner.
+Status check_no_running_learner(const json& members, const std::string& name) {
+  for (const json& member : members) {
+    const std::string member_name = get_etcd_string(member, "/name");
+    if (!get_etcd_boolean(member, "/isLearner") || member_name.empty() || member_name == name) continue;
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the replacement of etcd member {} is incomplete; repeat that first",
+                      quote_text(member_name));
+  }
+  return {};
+}
+
 Status change_member(EtcdClient& client, const std::string& action, const json& member) {
   return client
       .send_request("cluster/member/" + action, {{"ID", get_etcd_string(member, "/ID")}}, kRequestTimeout)
@@ -72,10 +84,12 @@ Result<std::string> add_etcd_learner(EtcdClient& client, const std::string& name
     const Result<json> members = list_members(client);
     if (!members.is_ok()) return members.get_status();
     TWINBLOCK_RETURN_IF_ERROR(check_peer_url(*members, name, peer_url));
+    TWINBLOCK_RETURN_IF_ERROR(check_no_running_learner(*members, name));
     peers = {name + "=" + peer_url};
     for (const json& member : *members) {
       const std::string member_name = get_etcd_string(member, "/name");
-      if (member_name == name || get_peer_url(member) == peer_url) {
+      const bool is_unstarted_learner = member_name.empty() && get_etcd_boolean(member, "/isLearner");
+      if (member_name == name || get_peer_url(member) == peer_url || is_unstarted_learner) {
         TWINBLOCK_RETURN_IF_ERROR(change_member(client, "remove", member));
       } else {
         peers.push_back(member_name + "=" + get_peer_url(member));
@@ -85,6 +99,19 @@ Result<std::string> add_etcd_learner(EtcdClient& client, const std::string& name
     return client.send_request("cluster/member/add", request, kRequestTimeout).get_status();
   }));
   return fmt::to_string(fmt::join(peers, ","));
+}
+
+Result<std::optional<std::string>> find_etcd_learner(EtcdClient& client, Duration timeout) {
+  std::optional<std::string> peer_url;
+  TWINBLOCK_RETURN_IF_ERROR(retry_until(timeout, [&]() -> Status {
+    const Result<json> members = list_members(client);
+    if (!members.is_ok()) return members.get_status();
+    for (const json& member : *members) {
+      if (get_etcd_boolean(member, "/isLearner")) peer_url = get_peer_url(member);
+    }
+    return {};
+  }));
+  return peer_url;
 }
 
 Status promote_etcd_learner(EtcdClient& client, const std::string& peer_url, Duration timeout) {

@@ -2,6 +2,7 @@
 // once it has caught up.
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "platform/metadata/etcd_client.h"
@@ -11,10 +12,14 @@ namespace twinblock {
 // Whether the members that `client` reaches can answer a linearizable read within `timeout`.
 Status wait_for_etcd_quorum(EtcdClient& client, Duration timeout);
 
-// Removes the member that has `name` or `peer_url`, if any, and adds a learner with `peer_url`. Returns the
-// value of --initial-cluster with which to start it, on an empty data directory. Can be repeated.
+// Removes the member that has `name` or `peer_url`, and any learner that has never started. Then adds a
+// learner with `peer_url`. Returns the value of --initial-cluster with which to start it, on an empty data
+// directory. Can be repeated.
 Result<std::string> add_etcd_learner(EtcdClient& client, const std::string& name,
                                      const std::string& peer_url);
+
+// Returns the peer URL of the learner, if there is one.
+Result<std::optional<std::string>> find_etcd_learner(EtcdClient& client, Duration timeout);
 
 // Waits until the member with `peer_url` has caught up, and promotes it unless it already votes.
 Status promote_etcd_learner(EtcdClient& client, const std::string& peer_url, Duration timeout);

@@ -12,6 +12,8 @@ namespace {
 
 constexpr size_t kMaxQueuedBytes = 16 << 20;
 constexpr size_t kMaxLoggedRequestBytes = 64 << 10;
+// A hung disk must not keep a fence from succeeding.
+constexpr Duration kWriteTimeout = 5s;
 
 }  // namespace
 
@@ -49,11 +51,21 @@ void AuditLog::append_entry(const PeerIdentity& peer, const pb::AdminRequest& re
   if (tasks_.is_empty()) tasks_.spawn(write_queued_entries());
 }
 
+Task<> AuditLog::wait_for_entries() {
+  if (tasks_.is_empty()) co_return;
+  const uint64_t required_count = write_count_ + (queued_lines_.empty() ? 1 : 2);
+  while (write_count_ < required_count && environment_.get_time() < write_start_time_ + kWriteTimeout)
+    co_await write_completions_.wait(write_start_time_ + kWriteTimeout);
+}
+
 Task<> AuditLog::write_queued_entries() {
   while (!queued_lines_.empty()) {
     const std::string lines = std::exchange(queued_lines_, {});
     Status status;
+    write_start_time_ = environment_.get_time();
     co_await environment_.run_blocking([&] { status = append_to_file(path_, lines); });
+    ++write_count_;
+    write_completions_.notify_all();
     if (status.is_ok()) continue;
     dropped_count_ += std::ranges::count(lines, '\n');
     spdlog::error("{}", status);

@@ -42,7 +42,13 @@ void add_local_target(const LocalProcess& process, Json& target) {
   for (const std::string& path : config->drive_paths) {
     // A target with a relative --config reports relative paths.
     const std::string relative_path = std::filesystem::path(path).lexically_relative(process.directory);
-    if (std::ranges::none_of(target["drives"], [&](Json& drive) { return drive["path"] == relative_path; }))
+    // After a reload, it reports a drive by the name with which it has opened it.
+    const auto is_same_drive = [&](Json& drive) {
+      std::error_code error;
+      return drive["path"] == relative_path ||
+             std::filesystem::equivalent(drive["path"].get<std::string>(), path, error);
+    };
+    if (std::ranges::none_of(target["drives"], is_same_drive))
       find_or_append(target["drives"], "path", path, {{"state", "unknown"}});
   }
 }

@@ -23,17 +23,22 @@ constexpr Duration kProbeInterval = 100ms;
 struct ServerProcess {
   std::string role;
   std::string id;
-  std::string address;
+  std::string host;  // Empty if it is unknown.
 };
 
+std::string parse_host(const std::string& address) {
+  const Result<HostAndPort> parsed = parse_address(address);
+  return parsed.is_ok() ? parsed->host : "";
+}
+
 // The values come from the cluster, so they reach the shell as variables and never as command text.
-Status run_shell_command(AdminSession& session, const std::string& command, const ServerProcess& process) {
-  const Result<HostAndPort> address = parse_address(process.address);
-  if (!address.is_ok())
+Status run_shell_command(AdminSession& session, const std::string& command, const ServerProcess& process,
+                         std::string_view option_name = "--exec") {
+  if (process.host.empty())
     return make_error(ErrorCode::kUnavailable, "the address of {} is unknown", process.id);
   setenv("TWINBLOCK_ROLE", process.role.c_str(), 1);
   setenv("TWINBLOCK_ID", process.id.c_str(), 1);
-  setenv("TWINBLOCK_HOST", address->host.c_str(), 1);
+  setenv("TWINBLOCK_HOST", process.host.c_str(), 1);
   // Standard output is reserved for the result.
   std::future<int> exit_status = std::async(std::launch::async, [&command] {
     // NOLINTNEXTLINE(bugprone-command-processor): `command` is the shell command of --exec.
@@ -41,20 +46,23 @@ Status run_shell_command(AdminSession& session, const std::string& command, cons
   });
   while (exit_status.wait_for(0s) != std::future_status::ready) session.sleep_for(kProbeInterval);
   if (exit_status.get() == 0) return {};
-  return make_error(ErrorCode::kIoError, "the --exec command failed for {}", process.id);
+  return make_error(ErrorCode::kIoError, "the {} command failed for {}", option_name, process.id);
 }
 
 Status restart_process(AdminSession& session, const MaintenanceOptions& options,
                        const ServerProcess& process) {
   TWINBLOCK_RETURN_IF_ERROR(check_restartable(session, options, process.id));
   if (!options.shell_command.empty()) return run_shell_command(session, options.shell_command, process);
+  if (process.role == "etcd")
+    TWINBLOCK_RETURN_IF_ERROR(restore_local_etcd_voters(session.get_config().local_directory));
   const LocalProcess local = *find_local_process(session.get_config().local_directory, process.id);
   TWINBLOCK_RETURN_IF_ERROR(stop_processes({local}, SIGINT));
   return local.kind == ProcessKind::kEtcd ? start_local_etcd({local}) : start_processes({local}, false);
 }
 
 ServerProcess describe_target(const pb::TargetStatus& target) {
-  return {"target", target.id(), target.addresses().empty() ? "" : target.addresses(0)};
+  return {"target", target.id(),
+          target.addresses().empty() ? target.last_host() : parse_host(target.addresses(0))};
 }
 
 pb::AdminRequest make_change_request(const MaintenanceOptions& options, pb::TargetAction action) {
@@ -69,10 +77,13 @@ pb::AdminRequest make_change_request(const MaintenanceOptions& options, pb::Targ
   return request;
 }
 
-// Ends the prepared stop if the process could not be stopped, so that its replicas are not left behind.
-Status resume_on_failure(AdminSession& session, const MaintenanceOptions& options, Status status) {
-  if (status.is_ok()) return status;
-  pb::AdminRequest request = make_change_request(options, pb::TARGET_ACTION_RESUME);
+// Ends the prepared stop if the process could not be stopped, so that its replicas are not left behind. The
+// stop of an earlier `target stop` stays.
+Status resume_on_failure(AdminSession& session, const pb::TargetStatus& before, Status status) {
+  const bool was_stopped = parse_target_state(before.state()) == TargetState::kStopping ||
+                           before.cause() == pb::PROBLEM_CAUSE_PLANNED_STOP;
+  if (status.is_ok() || (was_stopped && !before.is_restart_pending())) return status;
+  pb::AdminRequest request = make_change_request({.target_name = before.id()}, pb::TARGET_ACTION_RESUME);
   request.mutable_change_target()->set_cancels_only_stop(true);
   (void)session.send_request(request, kLongAdminTimeout);
   return status;
@@ -83,12 +94,26 @@ Status make_restart_error(const std::string& id) {
                     "{} did not restart: the same process still runs; check the --exec command", id);
 }
 
-// 0 if the manager has not answered.
-uint64_t find_process_id(AdminSession& session, const std::string& manager_name) {
+// Empty if the manager has not answered.
+pb::ManagerLink find_link(AdminSession& session, const std::string& manager_name) {
   for (const pb::ManagerLink& link : session.get_connection().list_links()) {
-    if (link.manager_name() == manager_name) return link.process_id();
+    if (link.manager_name() == manager_name) return link;
   }
-  return 0;
+  return {};
+}
+
+// The health of the cluster does not depend on a standby, so it does not show that one cannot lead.
+Status wait_for_store_access(AdminSession& session, const std::string& manager_name, TimePoint deadline) {
+  for (;; session.sleep_for(kProbeInterval)) {
+    const pb::ManagerLink link = find_link(session, manager_name);
+    if (link.has_store_problem()) {
+      return make_error(ErrorCode::kUnavailable, "{} has restarted, but cannot lead: {}", manager_name,
+                        link.store_problem().description());
+    }
+    if (!link.is_awaiting_store()) return {};
+    if (session.get_environment().get_time() >= deadline)
+      return make_error(ErrorCode::kTimeout, "{} has restarted, but has not reached etcd", manager_name);
+  }
 }
 
 Status restart_manager(AdminSession& session, const MaintenanceOptions& options,
@@ -96,17 +121,17 @@ Status restart_manager(AdminSession& session, const MaintenanceOptions& options,
   UringEnvironment& environment = session.get_environment();
   const TimePoint deadline = environment.get_time() + options.timeout.value_or(kReturnTimeout);
   const TimePoint answer_deadline = environment.get_time() + kAdminTimeout;
-  while (find_process_id(session, process.id) == 0) {
+  while (find_link(session, process.id).process_id() == 0) {
     if (environment.get_time() >= answer_deadline)
       return make_error(ErrorCode::kTimeout, "{} does not answer", process.id);
     session.sleep_for(kProbeInterval);
   }
-  const uint64_t old_id = find_process_id(session, process.id);
+  const uint64_t old_id = find_link(session, process.id).process_id();
   TWINBLOCK_RETURN_IF_ERROR(restart_process(session, options, process));
   for (TimePoint exit_deadline = environment.get_time() + kExitTimeout;; session.sleep_for(kProbeInterval)) {
-    const bool has_exited = find_process_id(session, process.id) != old_id;
+    const bool has_exited = find_link(session, process.id).process_id() != old_id;
     const bool is_running = std::ranges::count(probe_managers(session), process.id, &ManagerProbe::name) > 0;
-    if (is_running && has_exited) return {};
+    if (is_running && has_exited) return wait_for_store_access(session, process.id, deadline);
     const TimePoint now = environment.get_time();
     if (!is_running) {
       TWINBLOCK_RETURN_IF_ERROR(check_expiry(session.get_config().credential));
@@ -156,6 +181,20 @@ bool is_in_service(const pb::TargetStatus& target) {
   return state != TargetState::kDown && state != TargetState::kStopping;
 }
 
+Status complete_interrupted_restarts(AdminSession& session, const StepTimer& timer) {
+  const Result<pb::ClusterStatus> status = session.fetch_status();
+  if (!status.is_ok()) return status.get_status();
+  if (std::ranges::none_of(status->targets(), &pb::TargetStatus::is_restart_pending)) return {};
+  for (const pb::TargetStatus& target : status->targets()) {
+    if (!target.is_restart_pending()) continue;
+    fmt::print(stderr, "completing the interrupted restart of {}\n", target.id());
+    MaintenanceOptions step = timer.make_step(target.id());
+    step.skips_wait = true;
+    TWINBLOCK_RETURN_IF_ERROR(restart_target(session, step));
+  }
+  return wait_until_healthy(session, timer.get_remaining_time());
+}
+
 // Standby managers go before the leader, so that the leadership changes once. Stopped targets stay stopped.
 Result<std::vector<ServerProcess>> plan_restarts(AdminSession& session, const MaintenanceOptions& options) {
   const Result<pb::ClusterStatus> status = session.fetch_status();
@@ -177,7 +216,7 @@ Result<std::vector<ServerProcess>> plan_restarts(AdminSession& session, const Ma
       return make_error(ErrorCode::kUnavailable, "the manager at {} does not answer; start it first",
                         address);
     }
-    plan.push_back({"manager", name, address});
+    plan.push_back({"manager", name, parse_host(address)});
   }
   for (const pb::TargetStatus& target : status->targets()) {
     if (is_in_service(target)) plan.push_back(describe_target(target));
@@ -371,23 +410,24 @@ Status check_restartable(AdminSession& session, const MaintenanceOptions& option
                     "{} is not in a local cluster, so --exec must say how to restart it", id);
 }
 
-Result<bool> stop_target(AdminSession& session, const MaintenanceOptions& options) {
+Result<bool> stop_target(AdminSession& session, const MaintenanceOptions& options,
+                         const pb::TargetStatus& before) {
   const StepTimer timer(session, options);
-  const Result<pb::TargetStatus> target = fetch_target_status(session, options.target_name);
-  if (!target.is_ok()) return target.get_status();
   TWINBLOCK_RETURN_IF_ERROR(change_target(session, options, pb::TARGET_ACTION_PREPARE_STOP));
   const std::optional<LocalProcess> local =
       find_local_process(session.get_config().local_directory, options.target_name);
-  if (options.shell_command.empty() && !local) return false;
-  TWINBLOCK_RETURN_IF_ERROR(
-      resume_on_failure(session, options,
-                        options.shell_command.empty()
-                            ? stop_processes({*local}, SIGINT)
-                            : run_shell_command(session, options.shell_command, describe_target(*target))));
-  if (options.shell_command.empty()) return true;
+  if (options.shell_command.empty()) {
+    if (local)
+      TWINBLOCK_RETURN_IF_ERROR(resume_on_failure(session, before, stop_processes({*local}, SIGINT)));
+    return local.has_value();
+  }
+  // Its server may be switched off.
+  if (before.addresses().empty() && before.cause() == pb::PROBLEM_CAUSE_PLANNED_STOP) return true;
   TWINBLOCK_RETURN_IF_ERROR(resume_on_failure(
-      session, options,
-      wait_for_exit(session, *target, timer, target->id() + " still runs; check the --exec command")));
+      session, before, run_shell_command(session, options.shell_command, describe_target(before))));
+  TWINBLOCK_RETURN_IF_ERROR(resume_on_failure(
+      session, before,
+      wait_for_exit(session, before, timer, before.id() + " still runs; check the --exec command")));
   return true;
 }
 
@@ -396,19 +436,26 @@ Status restart_target(AdminSession& session, const MaintenanceOptions& options) 
   const Result<pb::TargetStatus> before = fetch_target_status(session, options.target_name);
   if (!before.is_ok()) return before.get_status();
   TWINBLOCK_RETURN_IF_ERROR(check_restartable(session, options, options.target_name));
-  const MaintenanceOptions whole_target{.target_name = options.target_name};
-  if (parse_target_state(before->state()) != TargetState::kDown)
-    TWINBLOCK_RETURN_IF_ERROR(change_target(session, whole_target, pb::TARGET_ACTION_PREPARE_STOP));
+  const bool is_down = parse_target_state(before->state()) == TargetState::kDown;
+  if (!is_down || before->is_silent()) {
+    pb::AdminRequest request =
+        make_change_request({.target_name = options.target_name}, pb::TARGET_ACTION_PREPARE_STOP);
+    request.mutable_change_target()->set_is_restart(true);
+    Status status = session.send_request(request, kLongAdminTimeout).get_status();
+    // A silent target may still serve a last copy. Any other obstacle may be one that its restart removes.
+    if (!status.is_ok() && (!is_down || status.get_code() == ErrorCode::kBusy)) return status;
+  }
   TWINBLOCK_RETURN_IF_ERROR(
-      resume_on_failure(session, whole_target, restart_process(session, options, describe_target(*before))));
+      resume_on_failure(session, *before, restart_process(session, options, describe_target(*before))));
   TWINBLOCK_RETURN_IF_ERROR(
-      resume_on_failure(session, whole_target, wait_for_new_incarnation(session, *before, timer)));
+      resume_on_failure(session, *before, wait_for_new_incarnation(session, *before, timer)));
   return options.skips_wait ? Status() : wait_until_healthy(session, timer.get_remaining_time());
 }
 
 Status reload_target(AdminSession& session, const pb::TargetStatus& target,
                      const std::string& shell_command) {
-  if (!shell_command.empty()) return run_shell_command(session, shell_command, describe_target(target));
+  if (!shell_command.empty())
+    return run_shell_command(session, shell_command, describe_target(target), "--reload-exec");
   const auto local = find_local_process(session.get_config().local_directory, target.id());
   if (!local || !local->is_running)
     return make_error(ErrorCode::kUnavailable, "{} is not running; start it", target.id());
@@ -416,9 +463,10 @@ Status reload_target(AdminSession& session, const pb::TargetStatus& target,
 }
 
 Result<std::vector<std::string>> restart_cluster(AdminSession& session, const MaintenanceOptions& options) {
+  const StepTimer timer(session, options);
+  TWINBLOCK_RETURN_IF_ERROR(complete_interrupted_restarts(session, timer));
   const Result<std::vector<ServerProcess>> plan = plan_restarts(session, options);
   if (!plan.is_ok()) return plan.get_status();
-  const StepTimer timer(session, options);
   for (size_t index = 0; index < plan->size(); ++index) {
     const ServerProcess& process = (*plan)[index];
     const MaintenanceOptions step = timer.make_step(process.id);

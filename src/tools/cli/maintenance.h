@@ -61,8 +61,10 @@ bool has_own_uuid(const pb::DriveStatus& drive);
 Status drain_replicas(AdminSession& session, const MaintenanceOptions& options);
 
 Status check_restartable(AdminSession& session, const MaintenanceOptions& options, const std::string& id);
-// Both move the epochs first. stop_target() returns whether it could also end the process.
-Result<bool> stop_target(AdminSession& session, const MaintenanceOptions& options);
+// Both move the epochs first. stop_target() returns whether it could also end the process. `before` is the
+// status of the target before the command has changed it.
+Result<bool> stop_target(AdminSession& session, const MaintenanceOptions& options,
+                         const pb::TargetStatus& before);
 Status restart_target(AdminSession& session, const MaintenanceOptions& options);
 // Runs `shell_command`, or if that is empty, sends SIGHUP to the target of a local cluster.
 Status reload_target(AdminSession& session, const pb::TargetStatus& target, const std::string& shell_command);

@@ -10,7 +10,12 @@ namespace {
 // Each action returns the message to print.
 using MaintenanceAction = Result<std::string> (*)(AdminSession&, const MaintenanceOptions&);
 
-Result<std::vector<std::string>> select_targets(AdminSession& session, const MaintenanceOptions& options) {
+struct TargetSelection {
+  std::vector<std::string> names;
+  pb::ClusterStatus status;
+};
+
+Result<TargetSelection> select_targets(AdminSession& session, const MaintenanceOptions& options) {
   if (options.target_names.empty() == options.rack.empty())
     throw CLI::RequiredError("Either TARGET or --rack");
   const Result<pb::ClusterStatus> status = session.fetch_status();
@@ -27,7 +32,7 @@ Result<std::vector<std::string>> select_targets(AdminSession& session, const Mai
   }
   if (names.empty())
     return make_error(ErrorCode::kNotFound, "the cluster has no target in rack {}", quote_text(options.rack));
-  return names;
+  return TargetSelection{names, *status};
 }
 
 // The first request changes all targets or none. An older manager changes only one target for each request.
@@ -40,16 +45,18 @@ Status change_targets(AdminSession& session, const StepTimer& timer, const std::
 }
 
 Result<std::string> run_stop(AdminSession& session, const MaintenanceOptions& options) {
-  const auto names = select_targets(session, options);
-  if (!names.is_ok()) return names.get_status();
+  const auto selection = select_targets(session, options);
+  if (!selection.is_ok()) return selection.get_status();
+  const std::vector<std::string>& names = selection->names;
   const StepTimer timer(session, options);
   // No process stops unless all can.
-  if (names->size() > 1)
-    TWINBLOCK_RETURN_IF_ERROR(change_targets(session, timer, *names, pb::TARGET_ACTION_PREPARE_STOP));
+  if (names.size() > 1)
+    TWINBLOCK_RETURN_IF_ERROR(change_targets(session, timer, names, pb::TARGET_ACTION_PREPARE_STOP));
   std::vector<std::string> messages;
   Status failure;
-  for (const std::string& name : *names) {
-    const Result<bool> is_stopped = stop_target(session, timer.make_step(name));
+  for (const std::string& name : names) {
+    const Result<bool> is_stopped =
+        stop_target(session, timer.make_step(name), *find_target_status(selection->status, name));
     if (is_stopped.is_ok()) {
       messages.push_back(
           name + (*is_stopped ? " has stopped"
@@ -65,13 +72,14 @@ Result<std::string> run_stop(AdminSession& session, const MaintenanceOptions& op
 }
 
 Result<std::string> run_target_drain(AdminSession& session, const MaintenanceOptions& options) {
-  const auto names = select_targets(session, options);
-  if (!names.is_ok()) return names.get_status();
+  const auto selection = select_targets(session, options);
+  if (!selection.is_ok()) return selection.get_status();
+  const std::vector<std::string>& names = selection->names;
   const StepTimer timer(session, options);
-  TWINBLOCK_RETURN_IF_ERROR(change_targets(session, timer, *names, pb::TARGET_ACTION_DRAIN));
-  for (const std::string& name : *names)
+  TWINBLOCK_RETURN_IF_ERROR(change_targets(session, timer, names, pb::TARGET_ACTION_DRAIN));
+  for (const std::string& name : names)
     TWINBLOCK_RETURN_IF_ERROR(wait_for_drain(session, timer.make_step(name)));
-  return fmt::format("{} {} {}", fmt::join(*names, ", "), names->size() == 1 ? "is" : "are",
+  return fmt::format("{} {} {}", fmt::join(names, ", "), names.size() == 1 ? "is" : "are",
                      options.skips_wait ? "draining" : "drained");
 }
 
@@ -95,7 +103,7 @@ Status stop_drained_target(AdminSession& session, const MaintenanceOptions& opti
   const Result<pb::TargetStatus> target = fetch_target_status(session, options.target_name);
   if (!target.is_ok() || parse_target_state(target->state()) != TargetState::kDrained)
     return target.get_status();
-  const Result<bool> is_stopped = stop_target(session, options);
+  const Result<bool> is_stopped = stop_target(session, options, *target);
   if (!is_stopped.is_ok() || !*is_stopped) return is_stopped.get_status();
   return wait_for_status(session, "stopping", kAdminTimeout, [&](const pb::ClusterStatus& status) {
     const pb::TargetStatus* current = find_target_status(status, options.target_name);

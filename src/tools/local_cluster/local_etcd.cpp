@@ -75,15 +75,9 @@ class LocalEtcd {
         stopped_members.push_back(&member);
     }
     if (stopped_members.empty()) return {};
-    const bool is_new = std::ranges::none_of(members_, &Member::has_data);
-    if (!is_majority_running()) {
-      std::vector<std::string> peers;
-      peers.reserve(members_.size());
-      for (const Member& member : members_) peers.push_back(member.process.id + "=" + member.peer_url);
-      for (Member* member : stopped_members) {
-        if (is_new || member->has_data())
-          TWINBLOCK_RETURN_IF_ERROR(spawn_member(*member, fmt::to_string(fmt::join(peers, ",")), "new"));
-      }
+    // A running member may be a learner, which does not vote.
+    if (!is_majority_running() || !wait_for_quorum().is_ok()) {
+      TWINBLOCK_RETURN_IF_ERROR(start_on_own_data(stopped_members));
       if (!is_majority_running()) {
         spdlog::warn("etcd has no quorum: most members are stopped or have lost their data");
         return {};
@@ -91,10 +85,17 @@ class LocalEtcd {
     }
     auto client = connect_to_running_members();
     if (!client.is_ok()) return client.get_status();
-    TWINBLOCK_RETURN_IF_ERROR(wait_for_etcd_quorum(**client, kQuorumTimeout));
+    const Result<std::optional<std::string>> learner_url = find_etcd_learner(**client, kQuorumTimeout);
+    if (!learner_url.is_ok()) return learner_url.get_status();
+    // An interrupted replacement is completed first, because etcd allows one learner.
+    const auto learner = std::ranges::find(members_, *learner_url, &Member::peer_url);
+    if (learner != members_.end() &&
+        (learner->process.is_running || std::ranges::count(stopped_members, &*learner) > 0)) {
+      std::erase(stopped_members, &*learner);
+      stopped_members.insert(stopped_members.begin(), &*learner);
+    }
     for (Member* member : stopped_members) {
       if (!member->process.is_running) TWINBLOCK_RETURN_IF_ERROR(replace_member(**client, *member));
-      // Also completes a replacement that was interrupted.
       const Status status = promote_etcd_learner(**client, member->peer_url, kQuorumTimeout);
       TWINBLOCK_RETURN_IF_ERROR(check_child_running(member->process));
       TWINBLOCK_RETURN_IF_ERROR(status);
@@ -102,7 +103,34 @@ class LocalEtcd {
     return {};
   }
 
+  Status promote_running_learner() const {
+    auto client = connect_to_running_members();
+    if (!client.is_ok()) return client.get_status();
+    const Result<std::optional<std::string>> learner_url = find_etcd_learner(**client, kQuorumTimeout);
+    if (!learner_url.is_ok() || !*learner_url) return learner_url.get_status();
+    const auto learner = std::ranges::find(members_, **learner_url, &Member::peer_url);
+    if (learner == members_.end() || !learner->process.is_running) return {};
+    return promote_etcd_learner(**client, learner->peer_url, kQuorumTimeout);
+  }
+
  private:
+  Status wait_for_quorum() const {
+    auto client = connect_to_running_members();
+    return client.is_ok() ? wait_for_etcd_quorum(**client, kQuorumTimeout) : client.get_status();
+  }
+
+  Status start_on_own_data(const std::vector<Member*>& stopped_members) const {
+    const bool is_new = std::ranges::none_of(members_, &Member::has_data);
+    std::vector<std::string> peers;
+    peers.reserve(members_.size());
+    for (const Member& member : members_) peers.push_back(member.process.id + "=" + member.peer_url);
+    for (Member* member : stopped_members) {
+      if (is_new || member->has_data())
+        TWINBLOCK_RETURN_IF_ERROR(spawn_member(*member, fmt::to_string(fmt::join(peers, ",")), "new"));
+    }
+    return {};
+  }
+
   bool is_majority_running() const {
     const size_t count =
         std::ranges::count_if(members_, [](const Member& member) { return member.process.is_running; });
@@ -193,6 +221,13 @@ Status start_local_etcd(const std::vector<LocalProcess>& members) {
   LocalEtcd etcd(members.front().directory.parent_path());
   TWINBLOCK_RETURN_IF_ERROR(etcd.load_members());
   return etcd.start_members(members);
+}
+
+Status restore_local_etcd_voters(const path& cluster_directory) {
+  LocalEtcd etcd(cluster_directory);
+  TWINBLOCK_RETURN_IF_ERROR(etcd.load_members());
+  TWINBLOCK_RETURN_IF_ERROR(etcd.start_members(list_local_processes(cluster_directory)));
+  return etcd.promote_running_learner();
 }
 
 }  // namespace twinblock

@@ -22,4 +22,7 @@ Result<std::vector<std::string>> create_local_etcd(const std::filesystem::path& 
 // learner, because nothing shows whether its data directory was rolled back.
 Status start_local_etcd(const std::vector<LocalProcess>& members);
 
+// Starts the stopped members and completes an interrupted replacement, so that any one member can stop.
+Status restore_local_etcd_voters(const std::filesystem::path& cluster_directory);
+
 }  // namespace twinblock

@@ -1,11 +1,9 @@
 """A refusal or a problem names a step that the operator can take."""
 
-from harness.known_issue import expect_defect, known_issue
 from metadata_support import start_processes, wait_for_running_targets, wait_for_status_text
 from recovery_support import MIB, check_volume, erase_metadata, fill_volume
 
 
-@known_issue("a refused recovery advises to start a running target whose former drive was never removed")
 def test_recovery_without_a_formatted_drive_does_not_advise_to_start_its_running_target(start_cluster):
     cluster = start_cluster(targets=3)
     cluster.create_volume("volume", "4M")
@@ -28,5 +26,5 @@ def test_recovery_without_a_formatted_drive_does_not_advise_to_start_its_running
     cluster.wait_until_healthy()
     check_volume(cluster, "volume", 4 * MIB)
 
-    with expect_defect():
-        assert "(target-1); start their targets" not in refusal.stderr
+    assert "(target-1); start their targets" not in refusal.stderr
+    assert "formatted drives of the running target-1" in refusal.stderr

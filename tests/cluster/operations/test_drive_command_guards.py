@@ -51,6 +51,9 @@ def test_repeated_removal_reloads_the_target(start_cluster):
     cluster.create_volume("data", "8M")
     drive = ("target-1", cluster.get_drive_path("target-1", 2))
     cluster.run("drive", "drain", *drive)
-    assert_refused(cluster.run("drive", "remove", *drive, reload_exec="false", check=False), "failed")
+    assert_refused(
+        cluster.run("drive", "remove", *drive, reload_exec="false", check=False),
+        "the --reload-exec command failed",
+    )
     cluster.run("drive", "remove", *drive, reload_exec=f"kill -HUP {cluster.get_pid('target-1')}")
     assert len(cluster.get_target_status("target-1")["drives"]) == 1

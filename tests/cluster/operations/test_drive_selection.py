@@ -7,7 +7,6 @@ import pytest
 
 from drive_support import list_drive_states
 from frontend_support import run_program
-from harness.known_issue import expect_defect, known_issue
 from harness.machine import wait_until
 from maintenance_support import block_copies, get_config_path, start_with_one_group
 from operations_support import assert_refused, edit_config
@@ -62,10 +61,7 @@ def test_replacement_by_a_listed_foreign_drive_is_refused(start_cluster):
     assert get_drive_states(cluster, "target-1") == {str(new_path): "up"}
 
 
-@pytest.mark.parametrize(
-    "has_replica",
-    [False, pytest.param(True, marks=known_issue("it looks like a drive that took over the path"))],
-)
+@pytest.mark.parametrize("has_replica", [False, True])
 def test_replacement_after_a_swap_can_be_repeated(start_cluster, has_replica):
     cluster = start_cluster(targets=3, drive_size="256M")
     path = cluster.get_drive_path("target-1")
@@ -89,8 +85,7 @@ def test_replacement_after_a_swap_can_be_repeated(start_cluster, has_replica):
         wait_until(lambda: list_drive_states(cluster, "target-1") == ["down", "up"], "the release")
         cluster.create_volume("data", "4M", copies=3)
     result = cluster.run(*command, size="256M", check=False)
-    with expect_defect():
-        assert result.returncode == 0, result.stderr
+    assert result.returncode == 0, result.stderr
     assert old_uuid not in [drive["uuid"] for drive in cluster.get_target_status("target-1")["drives"]]
 
 

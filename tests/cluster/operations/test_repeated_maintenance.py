@@ -7,11 +7,10 @@ import tomllib
 
 import pytest
 
-from harness.known_issue import expect_defect, known_issue
 from harness.machine import TWINBLOCK, wait_until
-from maintenance_support import start_with_one_group
+from maintenance_support import get_config_path, start_with_one_group, wait_for_target_state
 from metadata_support import start_processes, wait_for_running_targets
-from operations_support import get_problems, issue_credential, write_client_config
+from operations_support import assert_refused, get_problems, issue_credential, write_client_config
 from recovery_support import erase_metadata
 
 
@@ -52,7 +51,6 @@ def test_credential_that_is_issued_after_a_short_write_is_revoked_by_name(start_
     assert cluster.run("volume", "list", cluster=config_path, check=False).returncode == 1
 
 
-@known_issue("--exec fails for a target that is down, and that failure cancels its planned stop")
 def test_repeated_stop_of_a_stopped_target_keeps_its_deferral(start_cluster):
     cluster, (target_id, _) = start_with_one_group(start_cluster, targets=3)
     cluster.run("target", "stop", target_id, defer="2h", exec=format_stop_command(cluster))
@@ -60,11 +58,53 @@ def test_repeated_stop_of_a_stopped_target_keeps_its_deferral(start_cluster):
 
     cluster.run("target", "stop", target_id, defer="8h", exec=format_stop_command(cluster), check=False)
     problems = get_problems(cluster)
-    with expect_defect():
-        assert "planned_stop" in problems
+    assert "planned_stop" in problems
 
 
-@known_issue("`cluster restart` restarts the leader although no restarted standby can use etcd")
+def test_stopped_target_keeps_its_deferral_until_its_restart_succeeds(start_cluster):
+    cluster, (target_id, _) = start_with_one_group(start_cluster, targets=3)
+    cluster.run("target", "stop", target_id, defer="2h", exec=format_stop_command(cluster))
+    cluster.run("target", "stop", target_id, defer="8h", exec="false")
+    assert_refused(cluster.run("target", "restart", target_id, exec="false", check=False), "command failed")
+    assert "planned_stop" in get_problems(cluster)
+    assert_refused(cluster.run("cluster", "restart", check=False), "requires full health")
+
+    host_check = f"test $TWINBLOCK_HOST = {cluster.get_host(target_id)} || exit 1"
+    cluster.run("target", "restart", target_id, exec=f"{host_check}; {format_restart_command(cluster)}")
+    assert not get_problems(cluster)
+
+
+def test_last_copy_is_restarted_after_its_exit_but_not_while_it_is_silent(start_cluster):
+    cluster, (stopped_id, last_id) = start_with_one_group(start_cluster, targets=4)
+    cluster.run("target", "stop", stopped_id)
+    cluster.network.cut([cluster.get_host(last_id)], [cluster.get_host("manager-1")])
+    wait_for_target_state(cluster, last_id, "down")
+    assert_refused(cluster.run("target", "restart", last_id, timeout=3, check=False), "last in_sync copy")
+
+    cluster.network.heal()
+    wait_for_target_state(cluster, last_id, "up")
+    cluster.kill(last_id)
+    wait_for_target_state(cluster, last_id, "down")
+    cluster.run("target", "restart", last_id, no_wait=True)
+
+
+def test_addition_of_drives_can_be_repeated_after_one_has_failed(start_cluster):
+    cluster = start_cluster(targets=2)
+    first_path, second_path = (cluster.get_drive_path("target-1", number) for number in (2, 3))
+    command = ["drive", "add", "target-1", first_path, second_path, "--size", "64M"]
+    second_path.touch()
+    assert_refused(cluster.run(*command, check=False), "already exists")
+    with open(first_path, "rb") as drive:
+        superblock = drive.read(512)
+    second_path.unlink()
+
+    assert f"skipping {first_path}" in cluster.run(*command).stderr
+    with open(first_path, "rb") as drive:
+        assert drive.read(512) == superblock
+    assert len(tomllib.loads(get_config_path(cluster, "target-1").read_text())["drives"]) == 3
+    assert_refused(cluster.run(*command, check=False), "already lists")
+
+
 def test_rolling_restart_keeps_the_leader_if_the_standbys_cannot_use_etcd(start_cluster):
     cluster = start_cluster(managers=3, targets=2)
     leader_id = cluster.get_leader()
@@ -74,12 +114,10 @@ def test_rolling_restart_keeps_the_leader_if_the_standbys_cannot_use_etcd(start_
 
     result = cluster.run("cluster", "restart", exec=format_restart_command(cluster), timeout=30, check=False)
     assert result.returncode == 1
-    with expect_defect():
-        assert f"restarting {leader_id}" not in result.stderr
+    assert f"restarting {leader_id}" not in result.stderr
     assert cluster.get_leader() == leader_id
 
 
-@known_issue("an interrupted `cluster restart` leaves a planned stop, for which its repetition is refused")
 def test_rolling_restart_can_be_repeated_after_a_hangup(start_cluster):
     cluster, (target_id, _) = start_with_one_group(start_cluster, targets=3)
     restart_command = format_restart_command(cluster)
@@ -92,12 +130,10 @@ def test_rolling_restart_can_be_repeated_after_a_hangup(start_cluster):
     assert first_run.wait() != 0
 
     result = cluster.run("cluster", "restart", exec=restart_command, check=False)
-    with expect_defect():
-        assert result.returncode == 0, result.stderr
+    assert result.returncode == 0, result.stderr
 
 
 @pytest.mark.slow
-@known_issue("`replace-etcd-member` cannot remove the learner that it has added with a wrong --peer-url")
 def test_etcd_replacement_can_be_repeated_with_a_corrected_peer_url(start_cluster):
     cluster = start_cluster(managers=3, targets=2)
     peer_url = read_peer_url(cluster, "etcd-2")
@@ -105,12 +141,10 @@ def test_etcd_replacement_can_be_repeated_with_a_corrected_peer_url(start_cluste
     assert "ETCD_NAME" in add_etcd_learner(cluster, "etcd-2", peer_url.replace("127.2.0.", "127.2.1.")).stdout
 
     result = add_etcd_learner(cluster, "etcd-2", peer_url)
-    with expect_defect():
-        assert "ETCD_NAME" in result.stdout, result.stderr
+    assert "ETCD_NAME" in result.stdout, result.stderr
 
 
 @pytest.mark.slow
-@known_issue("a local cluster counts an etcd learner toward the quorum, and then starts no stopped voter")
 def test_local_rolling_restart_keeps_the_etcd_quorum_beside_a_learner(start_cluster):
     cluster = start_cluster(managers=3, targets=2)
     pid_path = cluster.directory / "etcd-2/pid"
@@ -130,11 +164,9 @@ def test_local_rolling_restart_keeps_the_etcd_quorum_beside_a_learner(start_clus
     wait_until(lambda: "learner" in str(get_problems(cluster)), "the status to list the learner")
 
     result = cluster.run("cluster", "restart", check=False)
-    with expect_defect():
-        assert result.returncode == 0, result.stderr
+    assert result.returncode == 0, result.stderr
 
 
-@known_issue("a recovery refuses a removed, revoked target, and then refuses to continue without it")
 def test_recovery_can_be_repeated_without_a_removed_and_revoked_target(start_cluster):
     cluster, (target_id, _) = start_with_one_group(start_cluster, targets=4)
     cluster.kill(target_id)
@@ -153,5 +185,4 @@ def test_recovery_can_be_repeated_without_a_removed_and_revoked_target(start_clu
     cluster.kill(target_id)
     wait_for_running_targets(cluster, 3)
     result = cluster.run("cluster", "recover-metadata", cluster=config_path, check=False)
-    with expect_defect():
-        assert result.returncode == 0, result.stderr
+    assert result.returncode == 0, result.stderr

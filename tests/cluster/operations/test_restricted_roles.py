@@ -84,3 +84,16 @@ def test_reader_reads_beside_the_writer(cluster):
     with pytest.raises(nbd.Error):
         reader.pwrite(BLOCK, 0)
     writer.pwrite(BLOCK, 0)
+
+
+def test_provisioner_cannot_remove_a_protection(cluster):
+    credential_path = issue_credential(cluster, "provisioner", "restricted")
+    config_path = write_client_config(cluster, credential_path)
+    cluster.run("volume", "update", "data", "--no-protect", cluster=config_path)
+    cluster.run("volume", "update", "data", "--protect", cluster=config_path)
+    refusal = cluster.run("volume", "update", "data", "--no-protect", cluster=config_path, check=False)
+    assert_refused(refusal, "may not remove the protection")
+    body = {"is_protected": False, "size_bytes": 8 << 20}
+    assert ApiClient(cluster, credential_path).send_request("PATCH", "/v1/volumes/data", body)[0] == 403
+    volume = cluster.show_volume("data")
+    assert volume["is_protected"] and volume["size_bytes"] == 4 << 20

@@ -10,7 +10,6 @@ import pytest
 
 from drive_support import list_drive_states
 from harness.history import History
-from harness.known_issue import expect_defect, known_issue
 from harness.machine import TWINBLOCK, wait_until
 from harness.releases import PREVIOUS_TWINBLOCK, needs_previous_release
 from operations_support import edit_config
@@ -140,7 +139,6 @@ def test_reload_keeps_a_drive_whose_absolute_path_became_relative(start_cluster)
     assert list_drive_states(cluster, TARGET) == ["up", "up"]
 
 
-@known_issue("a reload takes a link to an open drive for another drive")
 def test_reload_keeps_a_drive_whose_path_became_a_link(start_cluster):
     cluster = start_cluster(targets=2, drive_size="256M")
     (cluster.directory / TARGET / "link.img").symlink_to(cluster.get_drive_path(TARGET))
@@ -148,8 +146,12 @@ def test_reload_keeps_a_drive_whose_path_became_a_link(start_cluster):
     reload_target(cluster, "drive-1.img", "link.img")
     wait_for_drive(cluster, "drive-2.img", "up")
     drive_states = list_drive_states(cluster, TARGET)
-    with expect_defect():
-        assert drive_states == ["up", "up"]
+    assert drive_states == ["up", "up"]
+
+    cluster.run("drive", "add", TARGET, cluster.get_drive_path(TARGET, 3), size="256M")
+    reload_target(cluster)
+    wait_for_drive(cluster, "drive-3.img", "up")
+    assert list_drive_states(cluster, TARGET) == ["up", "up", "up"]
 
 
 @needs_previous_release
