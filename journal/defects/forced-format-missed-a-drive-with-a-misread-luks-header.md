@@ -16,3 +16,4 @@ superblock identifies the drive, and all checks of an encrypted drive apply. Wit
 a device whose optimal IO size does not divide 16 MiB.
 
 **Test.** `tests/cluster/operations/test_misread_luks_header.py`. Both tests failed without the fix. They use files and a loop device, not dm-crypt.
+`tests/guest/test_damaged_luks_header.py`, by a tester that showed the bug in a guest, uses dm-crypt.

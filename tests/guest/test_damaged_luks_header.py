@@ -2,13 +2,11 @@
 
 import pytest
 
-from harness.known_issue import expect_defect, known_issue
 from storage_server import get_config_option
 
 pytestmark = pytest.mark.xdist_group("damaged_luks_header")
 
 
-@known_issue("without a readable header, the format looks for the lease of a plain drive")
 def test_format_refuses_a_second_path_to_a_serving_drive_without_a_header(server):
     server.create_cluster(2)
     server.run_script("create_disk 1; losetup /dev/loop2 /run/disks/1")
@@ -21,5 +19,4 @@ def test_format_refuses_a_second_path_to_a_serving_drive_without_a_header(server
 
     server.run_script("dd if=/dev/zero of=/dev/loop2 bs=16k count=2 oflag=direct")
     output = server.run_script(f"twinblock {command} 2>&1 || true")
-    with expect_defect():
-        assert "formatted /dev/loop2" not in output
+    assert "formatted /dev/loop2" not in output

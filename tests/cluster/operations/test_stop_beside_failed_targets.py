@@ -1,6 +1,5 @@
 """A planned stop or restart is refused, or keeps the cluster in service, while other faults last."""
 
-from harness.known_issue import expect_defect, known_issue
 from maintenance_support import start_with_one_group, wait_for_target_state
 from metadata_support import start_processes
 from operations_support import assert_refused, edit_config, get_problems
@@ -9,7 +8,6 @@ from recovery_support import MIB, fill_volume
 VOLUME_BYTES = 64 * MIB
 
 
-@known_issue("the two running targets are no majority of the other voters, and the stop is not refused")
 def test_stop_keeps_the_majority_during_the_rebuild_of_two_targets(start_cluster):
     cluster = start_cluster(targets=5, drive_size="512M", shards=1)
     target_ids = cluster.list_process_ids("target")
@@ -30,13 +28,9 @@ def test_stop_keeps_the_majority_during_the_rebuild_of_two_targets(start_cluster
     if cluster.run("target", "stop", idle_id, check=False).returncode == 0:
         wait_for_target_state(cluster, idle_id, "down")
     problems = get_problems(cluster)
-    with expect_defect():
-        assert "no_quorum" not in problems
+    assert "no_quorum" not in problems
 
 
-@known_issue(
-    "`target restart` skips the last-copy check for a target that is down, also if it is only silent"
-)
 def test_restart_of_a_silent_target_with_a_last_copy_is_refused(start_cluster):
     cluster, (stopped_id, last_id) = start_with_one_group(start_cluster, targets=4)
     cluster.run("target", "stop", stopped_id)
@@ -48,5 +42,4 @@ def test_restart_of_a_silent_target_with_a_last_copy_is_refused(start_cluster):
     previous_pid = cluster.get_pid(last_id)
     cluster.run("target", "restart", last_id, timeout=1, check=False)
     current_pid = cluster.get_pid(last_id)
-    with expect_defect():
-        assert current_pid == previous_pid
+    assert current_pid == previous_pid
