@@ -6,6 +6,7 @@
 #include "manager/groups/map_repair.h"
 #include "manager/groups/replica_trust.h"
 #include "manager/groups/salvage_sources.h"
+#include "manager/health/drive_witnesses.h"
 #include "protocol/block_run.h"
 #include "protocol/salvage_record.h"
 
@@ -21,6 +22,12 @@ void add_salvage_source(EpochDraft& draft, const ReplicaAssignment& assignment) 
   pb::Replica* replica = draft.add_replica(*assignment.drive, pb::REPLICA_STATE_IN_SYNC);
   if (replica == nullptr) return;
   *replica->mutable_salvage_source() = describe_salvage_source(draft.group, assignment, draft.record.epoch());
+  // An earlier incarnation has received the writes, so a witness of a later one proves nothing.
+  const uint64_t complete_incarnation = assignment.stored->complete_incarnation();
+  replica->set_witnessed_incarnation(is_complete_former_replica(draft.group, assignment) &&
+                                             is_witnessed(*assignment.drive, complete_incarnation)
+                                         ? complete_incarnation
+                                         : 0);
   const bool continues_repair = is_map_repair(draft.group.get_active()) && assignment.replica != nullptr &&
                                 assignment.replica->has_damaged_map();
   replica->set_has_damaged_map(draft.record.is_automatic_salvage() &&

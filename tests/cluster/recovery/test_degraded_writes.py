@@ -1,7 +1,6 @@
 """A salvage keeps the writes that a replacement has acknowledged, also without a former complete replica."""
 
 from drive_support import read_block
-from harness.known_issue import expect_defect, known_issue
 from harness.machine import wait_until
 from maintenance_support import (
     block_copies,
@@ -18,7 +17,6 @@ def get_epoch(cluster):
     return cluster.show_volume("data")["groups"][0]["epoch"]
 
 
-@known_issue("without a complete source, a salvage ignores what a replica received before its last join")
 def test_salvage_keeps_a_write_from_before_the_restart_of_the_replacement(start_cluster):
     cluster, (lost_id, survivor_id) = start_with_one_group(start_cluster)
     block_copies(cluster, survivor_id)
@@ -40,5 +38,4 @@ def test_salvage_keeps_a_write_from_before_the_restart_of_the_replacement(start_
     cluster.run("volume", "salvage", "data", accept_unproven_blocks=True, yes=True)
     with open_volume(cluster, "data") as handle:
         assert read_block(handle, 0) == make_block("new", 0)
-    with expect_defect():
-        assert block == make_block("new", 0)
+    assert block == make_block("new", 0)

@@ -1,7 +1,6 @@
 """The syncing replicas that can prove the blocks of a damaged map page on the last complete copy (R10)."""
 
 from drive_support import read_block
-from harness.known_issue import expect_defect, known_issue
 from harness.machine import wait_until
 from maintenance_support import block_copies, list_replicas, start_targets
 from map_damage_support import damage_map_page, find_damage, start_with_stored_maps, write_until_checkpoint
@@ -26,11 +25,9 @@ def check_first_block(cluster):
     cluster.wait_until_healthy()
     with open_volume(cluster, "data") as handle:
         block = read_block(handle, 0)
-    with expect_defect():
-        assert block == make_block("new", 0)
+    assert block == make_block("new", 0)
 
 
-@known_issue("a map repair asks for no confirmation of a former syncing replica, and ignores its history")
 def test_map_repair_uses_a_replacement_that_has_rebooted(start_cluster):
     cluster, (stopped_id, damaged_id) = start_with_stored_maps(start_cluster)
     cluster.run("target", "stop", stopped_id)
@@ -47,7 +44,6 @@ def test_map_repair_uses_a_replacement_that_has_rebooted(start_cluster):
     check_first_block(cluster)
 
 
-@known_issue("without a former complete replica, a damaged page is marked as lost without a map repair")
 def test_map_repair_uses_the_replacement_of_a_removed_target(start_cluster):
     cluster, (lost_id, damaged_id) = start_with_stored_maps(start_cluster)
     block_copies(cluster, damaged_id)

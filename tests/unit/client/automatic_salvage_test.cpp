@@ -106,6 +106,26 @@ TEST_F(AutomaticSalvageTest, ReturnedMirrorDisprovesACorruptWriteOfTheSuccessor)
   expect_to_serve_from(*second_);
 }
 
+// Its drive may be full, and the group admits no discard until the salvage ends.
+TEST_F(AutomaticSalvageTest, ReturnedMirrorStoresNoUnacknowledgedWriteOfTheSuccessor) {
+  evict_replica(*first_);
+  Target& successor = get_replica_target(1);
+  fabric_.partition(writer_->process, second_->process);
+  fabric_.partition(successor.process, second_->process);
+  const Bytes data = make_bytes(0x77);
+  start_io(writer_->volume->write((kChunkCount - 1) * kChunkBytes, data));
+  simulation_.run_for(50ms);
+  writer_->process.pause();
+  second_->shard.reset();
+  second_->disk->faults = {};
+  fabric_.heal();
+  fabric_.partition(first_->process, successor.process);
+  simulation_.run_for(10s);
+  ASSERT_TRUE(get_group().is_automatic_salvage());
+  start_target(*second_);
+  expect_to_serve_from(*second_);
+}
+
 class DisconnectedMergeTest : public AutomaticSalvageTest {
  protected:
   void restart_disconnected_mirrors() {
