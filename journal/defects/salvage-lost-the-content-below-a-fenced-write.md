@@ -25,6 +25,7 @@ reply to U until W is settled never ends if a full drive has refused W.
 fields. The proof needs feature level 4.
 
 **Tests.** `HalfWriteTest.SalvageKeepsTheContentBelowAFencedWrite`, which was an expected failure, and `FencedWriteTest`.
+`test_content_before_a_fenced_half_write_needs_no_acceptance` asserted the loss before.
 
 ## What remains lost until an acceptance
 

@@ -101,7 +101,7 @@ def salvage_from_a_stale_replica(start_cluster):
     return cluster, stale_id, current_ids
 
 
-def test_content_before_a_fenced_half_write_is_accepted(start_cluster):
+def test_content_before_a_fenced_half_write_needs_no_acceptance(start_cluster):
     cluster, _ = start_with_one_group(start_cluster, targets=2)
     server = write_to_one_mirror(cluster, "target-2", "target-1", make_block("fenced", 0))
     # The start of the next commit shows that the first write is durable.
@@ -116,9 +116,7 @@ def test_content_before_a_fenced_half_write_is_accepted(start_cluster):
     cluster.network.heal()
     start_targets(cluster, "target-2")
     cluster.run("cluster", "confirm-metadata")
-    lost_ranges = list_ranges(cluster.run_json("volume", "salvage", "data")["lost_ranges"])
-    assert (lost_ranges[0], read_first_block(cluster)) == ((0, BLOCK_SIZE), None)
-    assert accept_blocks(cluster) == lost_ranges
+    assert cluster.run_json("volume", "salvage", "data")["lost_ranges"] == []
     assert read_first_block(cluster) == make_block("data", 0)
     assert accept_blocks(cluster) == []
 
