@@ -22,6 +22,15 @@ std::vector<const Attachment*> list_writers(const Group& group) {
   return writers;
 }
 
+// It has joined in the active epoch, which this leader has installed on it but has replaced before its
+// activation.
+bool has_never_served(const Group& group, const pb::Replica& replica) {
+  const AssignmentProgress& progress = group.find_assignment(replica.drive_uuid())->progress;
+  const Epoch epoch = group.get_active_epoch();
+  return Epoch{replica.join_epoch()} == epoch && progress.install_sent == epoch &&
+         progress.activation_sent != epoch;
+}
+
 }  // namespace
 
 void update_resend_sources(ClusterState& state, Group& group, const pb::GroupRecord& next) {
@@ -33,7 +42,7 @@ void update_resend_sources(ClusterState& state, Group& group, const pb::GroupRec
   }
   if (!group.acknowledges_writes() || list_writers(group).empty()) return;
   for (const pb::Replica& replica : group.get_active().replicas()) {
-    if (find_replica(next, replica.drive_uuid()) != nullptr) continue;
+    if (find_replica(next, replica.drive_uuid()) != nullptr || has_never_served(group, replica)) continue;
     pb::ResendSources& sources = state.edit_group(group).resend_sources;
     sources.add_drive_uuids(replica.drive_uuid());
     sources.set_last_epoch(group.get_active().epoch());

@@ -6,6 +6,7 @@ import time
 import pytest
 
 from harness.cluster import format_flags
+from harness.known_issue import expect_defect, known_issue
 from harness.machine import TWINBLOCK
 from metadata_support import (
     erase_record,
@@ -124,6 +125,27 @@ def test_replica_that_needs_a_merge_while_its_volume_is_unknown_returns_no_old_d
     cluster.wait_until_healthy()
     cluster.kill(intact_id)
     assert read_block(cluster) == make_block("new", 0)
+
+
+@known_issue("a merge does not complete while its replicas hold an unknown volume")
+def test_known_volume_serves_after_a_restart_beside_an_unknown_one(start_cluster):
+    cluster = start_cluster(targets=2)
+    volume_id = cluster.show_volume(cluster.create_volume("data", size="128K"))["volume_id"]
+    known_name = create_volume_in_same_group(cluster)
+    write_block(cluster, "old")
+
+    kill_simultaneously(cluster, "manager-1", "target-1", "target-2")
+    erase_volume_record(cluster, volume_id)
+    cluster.start()
+    wait_for_problem(cluster, "unknown to the metadata")
+    wait_for_running_targets(cluster, 2)
+    time.sleep(RECOVERY_SECONDS)
+    health = cluster.show_volume(known_name)["health"]
+
+    cluster.run("cluster", "recover-metadata")
+    cluster.wait_until_healthy()
+    with expect_defect():
+        assert health == "ok"
 
 
 def test_replica_that_is_salvaged_while_its_volume_is_unknown_returns_no_old_data(start_cluster):

@@ -1,7 +1,5 @@
 // R5: if the members of an epoch are destroyed and the metadata is lost, only a former replica can report the
 // record of that epoch. Without it, a node that knows the epoch makes the salvage prove no block.
-#include <gtest/gtest-spi.h>
-
 #include "unit/target/recovery/recovery_fixture.h"
 
 namespace twinblock::test {
@@ -23,11 +21,9 @@ TEST_F(FormerRecordTest, MemberReportsTheLastRecordAfterARestart) {
   EXPECT_EQ(get_epoch_after_restart(0), 2);
 }
 
-using KnownIssueOfFormerRecord = FormerRecordTest;
-
-TEST_F(KnownIssueOfFormerRecord, FormerReplicaReportsTheLastRecordAfterARestart) {
+TEST_F(FormerRecordTest, FormerReplicaReportsTheLastRecordAfterARestart) {
   const uint32_t reported_epoch = get_epoch_after_restart(1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reported_epoch, 2), "reported_epoch");
+  EXPECT_EQ(reported_epoch, 2);
 }
 
 }  // namespace
