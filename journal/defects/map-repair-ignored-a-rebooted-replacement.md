@@ -11,4 +11,5 @@ marked every block of the page as lost.
 
 **Cost.** That repair waits for `confirm-drives`.
 
-**Test.** `test_map_repair_uses_a_replacement_that_has_rebooted`, which was an expected failure.
+**Test.** `test_map_repair_uses_a_replacement_that_has_rebooted`, which was an expected failure. `DamagedMapSourceTest.MapRepairNeedsTheProofOfAnInterval`
+expected that wait only after an interruption of the repair, and now expects it before.

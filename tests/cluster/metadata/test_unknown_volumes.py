@@ -140,12 +140,13 @@ def test_known_volume_serves_after_a_restart_beside_an_unknown_one(start_cluster
     wait_for_problem(cluster, "unknown to the metadata")
     wait_for_running_targets(cluster, 2)
     time.sleep(RECOVERY_SECONDS)
-    health = cluster.show_volume(known_name)["health"]
+    phase = cluster.show_volume(known_name)["groups"][0]["phase"]
+    assert phase in ("merging", "serving")
 
     cluster.run("cluster", "recover-metadata")
     cluster.wait_until_healthy()
     with expect_defect():
-        assert health == "ok"
+        assert phase == "serving"
 
 
 def test_replica_that_is_salvaged_while_its_volume_is_unknown_returns_no_old_data(start_cluster):
