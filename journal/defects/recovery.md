@@ -980,7 +980,7 @@ This entry describes 1.1.0. [The losses that it leaves open](../checks/losses-of
   salvage, which lost every block. `confirm-drives` would have let it use the writes from before that power loss.
 - **Cause:** A source of a running salvage counted as proven. The map repair had not needed that interval, and so had not checked it.
 - **Fix:** A source needs a proof for each interval that the next salvage needs and the active record lacks.
-- **Test:** `SalvageAfterAnInterruptedMapRepairNeedsTheProofOfAnInterval`.
+- **Test:** `MapRepairNeedsTheProofOfAnInterval`.
 - **Cost:** None.
 
 ## A salvage ran without sources that it had been requested with
