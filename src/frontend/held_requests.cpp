@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kProbeInterval = 250ms;
 // The driver reissues its requests together. One that it has merged with another is never found.
 constexpr Duration kMaxReissueTime = 1s;
+// Until then, a request may be one that its client has held since the end of the previous process.
+constexpr Duration kMaxReconnectTime = 5s;
 
 }  // namespace
 
@@ -57,6 +59,12 @@ Duration HeldRequests::take_wait_time(const ByteRange& range) {
 
 Duration HeldRequests::get_used_time(const ByteRange& range, Duration wait_time) const {
   Duration max_time = get_expiry_delay(attachment_.get_io_timeout()) - kMinRemainingTime;
+  if (attachment_wait_start_) {
+    const Duration process_age = environment_.get_time() - *attachment_wait_start_;
+    if (process_age < kMaxReconnectTime) wait_time += process_age;
+    // It is positive, so that one timeout covers the wait for the attachment and the IO.
+    return std::max<Duration>(std::min(wait_time, max_time), 1ns);
+  }
   if (wait_time <= max_time) return wait_time;
   const uint64_t first_block = range.offset_bytes / kBlockSize;
   const uint64_t block_count = (range.get_end() + kBlockSize - 1) / kBlockSize - first_block;

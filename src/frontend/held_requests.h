@@ -30,6 +30,8 @@ class HeldRequests {
   void restore_state(pb::ExportRecord& record);
   // Returns how long a request of add_request() has waited, or 0.
   Duration take_wait_time(const ByteRange& range);
+  // While it is set, the export has no attachment, for which it has waited since `start_time`.
+  void set_attachment_wait(std::optional<TimePoint> start_time) { attachment_wait_start_ = start_time; }
   // Returns the part of `wait_time` that counts. Precondition: the volume contains `range`.
   Duration get_used_time(const ByteRange& range, Duration wait_time) const;
 
@@ -46,6 +48,7 @@ class HeldRequests {
   std::map<GroupId, Duration> outages_;
   std::multimap<std::pair<uint64_t, uint64_t>, Duration> wait_times_;  // By offset and size.
   TimePoint reissue_deadline_ = kNoDeadline;
+  std::optional<TimePoint> attachment_wait_start_;
 };
 
 }  // namespace twinblock

@@ -67,6 +67,7 @@ def test_node_that_boots_before_the_managers_mounts_its_volume(image, cluster, n
 @pytest.mark.extended
 @on_each_kernel
 def test_devices_survive_a_crash_during_a_manager_outage(image, cluster, node):
+    node.run_script("echo TWINBLOCK_SERVE_OPTIONS=--io-timeout=never >/etc/default/twinblock-node")
     devices = start_writers(cluster, node)
     cluster.kill(*cluster.list_process_ids("manager"))
     node.signal_daemon("KILL")
@@ -76,6 +77,24 @@ def test_devices_survive_a_crash_during_a_manager_outage(image, cluster, node):
     cluster.start()
     assert_writers_continue(node, devices)
     assert node.get_unit_property(NODE_UNIT, "NRestarts") == "1"
+
+
+@pytest.mark.extended
+@on_each_kernel
+def test_io_of_devices_times_out_after_a_crash_until_a_manager_returns(image, cluster, node):
+    devices = start_writers(cluster, node)
+    cluster.kill(*cluster.list_process_ids("manager"))
+    node.signal_daemon("KILL")
+    for name in devices:
+        status, log = node.wait_for_job(name)
+        assert status != 0 and "Input/output error" in log, log
+    cluster.start()
+    wait_until(lambda: "resuming" not in node.run_script("twinblock daemon status"), "the resumption")
+    for device in devices.values():
+        node.run_script(
+            f"head -c 4096 /dev/urandom >block; dd if=block of={device} bs=4k oflag=direct\n"
+            f"dd if={device} bs=4k count=1 iflag=direct | cmp block"
+        )
 
 
 @pytest.mark.parametrize("image", ["6.1", pytest.param("6.12", marks=pytest.mark.extended)], indirect=True)

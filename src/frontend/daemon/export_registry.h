@@ -3,6 +3,7 @@
 #include "client/control/client_node.h"
 #include "frontend/daemon/daemon_platform.h"
 #include "frontend/daemon/nbd_names.h"
+#include "frontend/daemon/pending_attachment.h"
 #include "frontend/daemon/restriction_backup.h"
 #include "frontend/nvme_tcp/server.h"
 
@@ -35,7 +36,6 @@ class ExportRegistry {
   std::vector<pb::ExportRecord> get_records() const;
   // Fills in everything but the addresses. Precondition: the export exists.
   pb::ExportDescription describe_export(const std::string& volume_name) const;
-  bool has_export(const std::string& volume_name) const { return entries_.contains(volume_name); }
 
   // `is_abandoned` ends the wait for the manager.
   Task<Status> attach(pb::DaemonAttachRequest request, Origin origin, std::function<bool()> is_abandoned);
@@ -51,6 +51,8 @@ class ExportRegistry {
   // These concern the wait for a manager. An export that then waits for its volume counts as resumed.
   Task<> wait_until_resumed() { return resumptions_.wait_for_all(); }
   Status check_resumed() const;
+  // Completes once an export accepts clients although no manager has resumed its attachment.
+  Task<> wait_for_pending_export();
   // Fails unless the running requests of the exports with an extended IO timeout end soon.
   Task<Status> check_io_progress() const;
   // Completes all started IO, and adds the open connections to `state`. The registry is unusable afterwards.
@@ -65,6 +67,7 @@ class ExportRegistry {
     pb::ExportRecord record;
     std::shared_ptr<Export> exported;  // Null if the export failed before this process had it.
     std::unique_ptr<KernelDevice> device;
+    PendingAttachment* pending_attachment = nullptr;  // That of `exported`, until it is resolved.
     bool is_changing = false;
     bool is_resuming = false;
     // Whether its saved connections of that kind may be a failed export's. See find_ambiguous_connections().
@@ -79,6 +82,13 @@ class ExportRegistry {
     bool is_waiting() const;
   };
 
+  // The part of an export's resumption that does not wait for a slow manager.
+  struct EarlyResumption {
+    bool has_started = false;
+    std::optional<Status> device_status;  // Of KernelDevice::recover.
+    TaskScope task;
+  };
+
   void mark_clients_local(Entry& entry);
   Task<> find_local_clients(std::string volume_name);
   Status create_export(Entry& entry, std::unique_ptr<Attachment>& attachment, bool is_new_export);
@@ -90,7 +100,10 @@ class ExportRegistry {
   static Status make_resuming_error(std::string_view volume_name);
   Task<Status> save_state_in_batch();
   Task<> resume_export(Entry& entry, bool is_planned_restart);
-  Task<Status> resume_attachment(Entry& entry);
+  Task<> resume_without_attachment(Entry& entry, bool is_planned_restart, EarlyResumption& early);
+  Task<Result<std::unique_ptr<Attachment>>> request_attachment(const pb::ExportRecord& record);
+  Task<Status> resume_attachment(Entry& entry, EarlyResumption& early);
+  void resolve_attachment(Entry& entry, std::unique_ptr<Attachment> attachment);
   Task<Status> recover_export(Entry& entry, bool is_planned_restart);
   Task<Status> close_frontends(Entry& entry);
   Task<Status> close_export(Entry& entry);
@@ -128,6 +141,7 @@ class ExportRegistry {
   // Those of the previous process, by volume name, until their export has resumed or failed.
   std::map<std::string, std::vector<pb::ConnectionState>> held_connections_;
   WaitQueue resumption_ends_{environment_};
+  WaitQueue pending_exports_{environment_};
   TaskScope releases_{environment_};  // Of the attachments of exports that failed to resume.
   TaskScope resumptions_{environment_};
   TaskScope conversions_{environment_};

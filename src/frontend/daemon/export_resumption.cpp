@@ -13,8 +13,9 @@
 namespace twinblock {
 namespace {
 
-// The kernel holds the IO meanwhile, which is better than failing it because the managers are unreachable.
 constexpr Duration kResumeTimeout = 24h;
+// After it, an export accepts requests without an attachment, so that they can time out.
+constexpr Duration kEarlyResumptionDelay = 2s;
 // Longer than the default IO timeout, so it only concerns peers that stop in the middle of a request or
 // reply, and exports with an extended timeout whose outage begins during the drain.
 constexpr Duration kDrainTimeout = 15s;
@@ -29,6 +30,15 @@ constexpr Duration kClassificationTimeout = 5s;
 constexpr Duration kClassificationPollInterval = 100ms;
 
 Task<> release_export(std::shared_ptr<Export> exported) { std::ignore = co_await exported->detach(); }
+
+// F4. A connection aborts its unread commands instead, but ublk does not mark the requests that it reissues.
+Status check_ublk_access(const pb::ExportRecord& record, const Attachment& attachment) {
+  if (record.mode() != pb::ATTACHMENT_MODE_SHARED ||
+      !contains_frontend(record.frontends(), pb::FRONTEND_UBLK) ||
+      attachment.get_access_generation() <= record.access_generation())
+    return {};
+  return {ErrorCode::kFenced, "a reservation aborted the node's writes during the restart"};
+}
 
 }  // namespace
 
@@ -170,6 +180,7 @@ Task<> ExportRegistry::resume_export(Entry& entry, bool is_planned_restart) {
     spdlog::error("export {} fails all IO until it is attached again: {}", entry.record.volume_name(),
                   entry.record.failure());
     std::ignore = co_await close_frontends(entry);
+    entry.pending_attachment = nullptr;
     if (entry.exported != nullptr) releases_.spawn(release_export(std::move(entry.exported)));
     std::ignore = co_await save_state_in_batch();
   }
@@ -202,8 +213,41 @@ Task<> ExportRegistry::find_local_clients(std::string volume_name) {
   }
 }
 
-Task<Status> ExportRegistry::resume_attachment(Entry& entry) {
-  const pb::ExportRecord& record = entry.record;
+Task<> ExportRegistry::wait_for_pending_export() { co_await pending_exports_.wait(); }
+
+// G5: the clients hold their requests until this process accepts them, or removes their device.
+Task<> ExportRegistry::resume_without_attachment(Entry& entry, bool is_planned_restart,
+                                                 EarlyResumption& early) {
+  const TimePoint start_time = environment_.get_time();
+  co_await sleep_for(environment_, kEarlyResumptionDelay);
+  early.has_started = true;
+  if (!entry.record.failure().empty()) {
+    if ((co_await save_state_in_batch()).is_ok()) std::ignore = co_await close_frontends(entry);
+    co_return;
+  }
+  // Earlier releases saved no size. A device without a saved index is new, so it has no user.
+  if (entry.record.volume_size_bytes() == 0 || (entry.device != nullptr && !entry.device->get_index()))
+    co_return;
+  std::unique_ptr<Attachment> attachment = std::make_unique<PendingAttachment>(environment_, entry.record);
+  auto* pending_attachment = static_cast<PendingAttachment*>(attachment.get());
+  if (!create_export(entry, attachment, false).is_ok()) co_return;
+  entry.pending_attachment = pending_attachment;
+  entry.exported->get_held_requests().set_attachment_wait(start_time);
+  if (!(co_await save_state_in_batch()).is_ok()) co_return;
+  if (entry.device != nullptr) {
+    early.device_status = co_await entry.device->recover(entry.exported, is_planned_restart);
+    if (!early.device_status->is_ok()) co_return;
+  }
+  publish_export(entry);
+  resume_connections(entry.record.volume_name());
+  nvme_server_.end_resumption(entry.record.instance_id());
+  if (entry.pending_attachment == nullptr) co_return;
+  spdlog::warn("no manager has resumed volume {} yet; its IO times out until one does",
+               entry.record.volume_name());
+  pending_exports_.notify_all();
+}
+
+Task<Result<std::unique_ptr<Attachment>>> ExportRegistry::request_attachment(const pb::ExportRecord& record) {
   AttachOptions options{.volume_name = record.volume_name(),
                         .mode = record.mode(),
                         .io_timeout = decode_io_timeout(record.io_timeout_ms()),
@@ -212,39 +256,63 @@ Task<Status> ExportRegistry::resume_attachment(Entry& entry) {
                         .resume_key = (record.instance_id() << 16) + record.attachment_id(),
                         .returns_before_fence = true};
   Result<std::unique_ptr<Attachment>> attachment = co_await node_.attach(options);
-  if (!attachment.is_ok()) co_return attachment.get_status();
-  if (!record.volume_uuid().empty() &&
+  if (attachment.is_ok() && !record.volume_uuid().empty() &&
       record.volume_uuid() != (*attachment)->get_volume_state().volume().uuid()) {
     std::ignore = co_await (*attachment)->detach();
     co_return make_error(ErrorCode::kFenced, "the name {} now belongs to another volume",
                          record.volume_name());
   }
+  co_return attachment;
+}
+
+void ExportRegistry::resolve_attachment(Entry& entry, std::unique_ptr<Attachment> attachment) {
+  if (const Status status = check_ublk_access(entry.record, *attachment); !status.is_ok())
+    entry.exported->fail(status.get_message());
+  entry.exported->get_held_requests().set_attachment_wait(std::nullopt);
+  std::exchange(entry.pending_attachment, nullptr)->resolve(std::move(attachment));
+}
+
+Task<Status> ExportRegistry::resume_attachment(Entry& entry, EarlyResumption& early) {
+  const pb::ExportRecord& record = entry.record;
+  Result<std::unique_ptr<Attachment>> attachment = co_await request_attachment(record);
+  if (!early.has_started) early.task.cancel_all();
+  const bool is_pending = entry.pending_attachment != nullptr;
+  if (!is_pending) co_await early.task.wait_for_all();
+  if (!attachment.is_ok()) {
+    if (is_pending) entry.exported->fail(attachment.get_status().get_message());
+    co_return attachment.get_status();
+  }
+  if (is_pending) entry.record.set_attachment_id(to_integer((*attachment)->get_id()));
   // Until its id is saved, a later process gets the same attachment, so this one must not use it (F3).
   // During the save, the export also drops the writes of exited clients, before a session can adopt them.
   for (bool is_first_attempt = true;; is_first_attempt = false) {
     Status status = entry.exported == nullptr ? create_export(entry, *attachment, false) : Status();
     if (status.is_ok()) status = co_await save_state_in_batch();
     if (!record.failure().empty()) co_return ErrorCode::kFenced;
-    if (status.is_ok()) co_return {};
+    if (status.is_ok()) break;
     if (is_first_attempt) spdlog::error("cannot resume volume {} yet: {}", record.volume_name(), status);
     co_await sleep_for(environment_, kSaveRetryDelay);
   }
+  if (!is_pending) co_return check_ublk_access(record, entry.exported->get_attachment());
+  resolve_attachment(entry, std::move(*attachment));
+  co_return entry.exported->get_status();
 }
 
 Task<Status> ExportRegistry::recover_export(Entry& entry, bool is_planned_restart) {
-  TWINBLOCK_CO_RETURN_IF_ERROR(co_await resume_attachment(entry));
-  if (entry.device == nullptr) co_return {};
-  // F4. A connection aborts its unread commands instead, but ublk does not mark the requests that it
-  // reissues.
-  if (entry.exported->is_shared() && contains_frontend(entry.record.frontends(), pb::FRONTEND_UBLK) &&
-      entry.exported->get_attachment().get_access_generation() > entry.record.access_generation()) {
-    co_return {ErrorCode::kFenced, "a reservation aborted the node's writes during the restart"};
-  }
+  EarlyResumption early{.task = TaskScope(environment_)};
+  early.task.spawn(resume_without_attachment(entry, is_planned_restart, early));
+  Status status = co_await resume_attachment(entry, early);
+  co_await early.task.wait_for_all();
+  if (!status.is_ok() || entry.device == nullptr) co_return status;
   const bool is_index_saved = entry.device->get_index().has_value();
-  // A device that may be in use waits for its volume.
-  Task<Status> recovery = entry.device->recover(entry.exported, is_planned_restart);
-  if (!is_index_saved) recovery = start_device(entry, std::move(recovery));
-  Status status = co_await recovery;
+  if (early.device_status) {
+    status = *early.device_status;
+  } else {
+    // A device that may be in use waits for its volume.
+    Task<Status> recovery = entry.device->recover(entry.exported, is_planned_restart);
+    if (!is_index_saved) recovery = start_device(entry, std::move(recovery));
+    status = co_await recovery;
+  }
   if (status.is_ok() && is_index_saved) co_return {};
   if (status.get_code() == ErrorCode::kNotFound)
     status = co_await start_device(entry, entry.device->create(entry.exported));

@@ -6,10 +6,10 @@ import select
 import socket
 import threading
 
+import nbd
 import pytest
 
 from frontend_support import Daemon, connect_nbd, run_program
-from harness.known_issue import expect_defect, known_issue
 from harness.machine import wait_until
 from operations_support import issue_credential, write_client_config
 
@@ -119,7 +119,6 @@ def test_corrupt_tls_record_fails_no_resuming_export(start_cluster):
     assert_export_resumes(daemon)
 
 
-@known_issue("after a daemon crash, IO has no timeout until a manager answers")
 def test_io_after_a_crash_without_a_manager_ends_within_its_timeout(cluster, daemon):
     options = (
         f"driver=nbd,server.type=unix,server.path={daemon.socket_path},export=volume,reconnect-delay=600"
@@ -132,5 +131,55 @@ def test_io_after_a_crash_without_a_manager_ends_within_its_timeout(cluster, dae
     cluster.pause(*cluster.list_process_ids("manager"))
     handle.aio_zero(len(BLOCK), 0)
     daemon.start()  # It takes the 10 s of the timeout.
-    with expect_defect():
-        assert select.select([handle.aio_get_fd()], [], [], 1)[0]
+    assert select.select([handle.aio_get_fd()], [], [], 1)[0]
+
+
+def connect_without_a_manager(cluster, daemon):
+    """Returns a connection to the daemon after a crash, which the paused managers cannot answer."""
+    daemon.process.kill()
+    cluster.pause(*cluster.list_process_ids("manager"))
+    return connect_to_pending_export(daemon)
+
+
+def connect_to_pending_export(daemon):
+    daemon.start()
+    return connect_nbd(f"nbd+unix:///volume?socket={daemon.socket_path}")
+
+
+def wait_for_reply(handle, cookie):
+    while not handle.aio_command_completed(cookie):
+        handle.poll(-1)
+
+
+def test_write_that_waits_for_a_manager_continues_after_its_return(cluster, daemon):
+    cluster.run("volume", "resize", "volume", "--size", "2G")
+    wait_until(lambda: daemon.get_exports()["volume"]["size_bytes"] == 2 << 30, "the new size")
+    handle = connect_without_a_manager(cluster, daemon)
+    assert handle.get_size() == 2 << 30
+    cookie = handle.aio_pwrite(BLOCK, 1 << 30)
+    cluster.resume(*cluster.list_process_ids("manager"))
+    wait_for_reply(handle, cookie)
+    assert handle.pread(len(BLOCK), 1 << 30) == BLOCK
+    assert_export_resumes(daemon)
+
+
+def test_write_that_waits_for_a_manager_fails_if_the_attachment_was_fenced(cluster, daemon):
+    daemon.process.kill()
+    server = cluster.serve("volume", preempt=True)
+    cluster.pause(*cluster.list_process_ids("manager"))
+    handle = connect_to_pending_export(daemon)
+    cookie = handle.aio_zero(len(BLOCK), 0)
+    cluster.resume(*cluster.list_process_ids("manager"))
+    with pytest.raises(nbd.Error):
+        wait_for_reply(handle, cookie)
+    wait_until(lambda: daemon.get_exports()["volume"]["state"] == "failed", "the failure of the export")
+    assert connect_nbd(server.get_uri()).pread(len(BLOCK), 0) == BLOCK
+
+
+def test_stop_of_an_export_that_waits_for_a_manager_fails_its_io(cluster, daemon):
+    handle = connect_without_a_manager(cluster, daemon)
+    cookie = handle.aio_zero(len(BLOCK), 0)
+    assert daemon.process.terminate() == 1
+    with pytest.raises(nbd.Error):
+        wait_for_reply(handle, cookie)
+    assert "no manager has confirmed the fence" in daemon.process.stderr_path.read_text()
