@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "frontend/input_backlog.h"
 #include "io/environment.h"
 #include "protocol/frontend.pb.h"
 
@@ -24,16 +25,28 @@ class HeldInput {
   void consume_bytes(size_t size_bytes, TimePoint now) {
     consumed_bytes_ += size_bytes;
     // The client was blocked in the send of this message, so its next requests have waited with it.
-    if (!parts_.empty() && parts_.back().end_bytes < consumed_bytes_ && size_bytes >= kLargeMessageBytes) {
+    if (!parts_.empty() && parts_.back().end_bytes < consumed_bytes_ && size_bytes >= InputBacklog::kLargeMessageBytes) {
       blocked_wait_time_ = parts_.front().wait_time;
       blocked_input_deadline_ = now + kMaxBlockedInputDelay;
     }
     while (!parts_.empty() && parts_.front().end_bytes <= consumed_bytes_) parts_.pop_front();
   }
+  bool may_have_blocked_client(TimePoint now) const { return now < blocked_input_deadline_; }
+  void record_empty_input(TimePoint now, uint64_t successful_write_count) {
+    empty_input_ = {now, successful_write_count};
+  }
+  // A client that was blocked sends its next request at once, and does not wait for a reply first.
+  void record_input(TimePoint now, uint64_t successful_write_count, bool has_running_request) {
+    const std::optional<EmptyInput> empty_input = std::exchange(empty_input_, std::nullopt);
+    if (!empty_input) return;
+    if (now - empty_input->time > InputBacklog::kMaxSendDelay ||
+        (!has_running_request && successful_write_count != empty_input->successful_write_count))
+      blocked_input_deadline_ = TimePoint::min();
+  }
   // Of the next byte.
   Duration get_wait_time(TimePoint now) const {
     if (!parts_.empty()) return parts_.front().wait_time;
-    return now < blocked_input_deadline_ ? blocked_wait_time_ : Duration();
+    return may_have_blocked_client(now) ? blocked_wait_time_ : Duration();
   }
 
   void save_state(pb::ConnectionState& state) const {
@@ -49,7 +62,6 @@ class HeldInput {
   }
 
  private:
-  static constexpr size_t kLargeMessageBytes = 32 << 10;
   static constexpr Duration kMaxBlockedInputDelay = 1s;
 
   struct Part {
@@ -57,6 +69,12 @@ class HeldInput {
     Duration wait_time{};
   };
 
+  struct EmptyInput {
+    TimePoint time;
+    uint64_t successful_write_count = 0;  // Of the export.
+  };
+
+  std::optional<EmptyInput> empty_input_;
   uint64_t consumed_bytes_ = 0;
   std::deque<Part> parts_;
   Duration blocked_wait_time_{};

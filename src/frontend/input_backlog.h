@@ -11,6 +11,9 @@ namespace twinblock {
 // reading. Without a timeout the volume makes progress, and the wait fails nothing.
 class InputBacklog {
  public:
+  static constexpr size_t kLargeMessageBytes = 32 << 10;
+  static constexpr Duration kMaxSendDelay = 100ms;
+
   explicit InputBacklog(Environment& environment) : environment_(environment) {}
 
   bool is_expiring() const { return get_wait_time() > 0s; }
@@ -60,8 +63,6 @@ class InputBacklog {
   }
 
  private:
-  static constexpr size_t kLargeMessageBytes = 32 << 10;
-  static constexpr Duration kMaxSendDelay = 100ms;
   // Beyond it the client is sending new requests, and the volume may have returned.
   static constexpr Duration kMaxTotalSendDelay = 1s;
   static constexpr Duration kDecayDelay = 1s;

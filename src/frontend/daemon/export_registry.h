@@ -55,6 +55,8 @@ class ExportRegistry {
   Task<> wait_for_pending_export();
   // Fails unless the running requests of the exports with an extended IO timeout end soon.
   Task<Status> check_io_progress() const;
+  // G5: suspend() would hold the requests of all exports while it waits for a stalled client.
+  Task<> wait_for_stalled_clients();
   // Completes all started IO, and adds the open connections to `state`. The registry is unusable afterwards.
   // Precondition: no export is resuming.
   Task<> suspend(pb::DaemonState& state);

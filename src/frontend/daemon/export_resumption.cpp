@@ -349,6 +349,14 @@ void ExportRegistry::resume_nbd_connection(Entry& entry, std::unique_ptr<Stream>
   nbd_connections_.add(std::move(connection));
 }
 
+Task<> ExportRegistry::wait_for_stalled_clients() {
+  const TimePoint deadline = environment_.get_time() + kDrainTimeout;
+  TaskScope waits(environment_);
+  waits.spawn(nbd_connections_.wait_for_stalled_peers(deadline));
+  waits.spawn(nvme_server_.get_connections().wait_for_stalled_peers(deadline));
+  co_await waits.wait_for_all();
+}
+
 Task<> ExportRegistry::suspend(pb::DaemonState& state) {
   TWINBLOCK_CHECK(check_resumed().is_ok());
   conversions_.cancel_all();

@@ -5,6 +5,8 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
 
+import pytest
+
 from frontend_support import HOST_NQN, Daemon, create_volumes_on_disjoint_targets
 from harness.known_issue import expect_defect, known_issue
 from harness.machine import wait_until
@@ -92,7 +94,6 @@ def test_request_whose_group_fails_late_in_a_planned_restart_ends_within_its_tim
         assert seconds < MAX_STALL_SECONDS
 
 
-@known_issue("a planned restart holds all new requests while it waits 15 s for a stalled client")
 def test_request_beside_a_stalled_nvme_host_ends_within_its_timeout(cluster, monkeypatch):
     monkeypatch.setattr("queues.HOST_NQN", HOST_NQN)
     daemon = Daemon(cluster)
@@ -110,5 +111,35 @@ def test_request_beside_a_stalled_nvme_host_ends_within_its_timeout(cluster, mon
         restart.result()
     admin_queue.close()
     assert error_number == 0
-    with expect_defect():
-        assert seconds < 10
+    assert seconds < 10
+
+
+@pytest.mark.parametrize("restart_kind", ["planned", "crash"])
+def test_writes_of_one_block_end_within_their_timeout_across_a_restart(cluster, restart_kind):
+    daemon = Daemon(cluster)
+    daemon.attach(cluster.create_volume("volume"))
+    blocks = [bytes([index]) * size_bytes for index, size_bytes in enumerate([BLOCK_SIZE, 512, 1024] * 2, 1)]
+
+    def send_writes(client):
+        for data in blocks:
+            client.send_write(data)
+
+    def execute_writes(client):
+        send_writes(client)
+        return [client.receive_reply()[0] for _ in blocks]
+
+    first_client, second_client = (PipelinedNbdClient(daemon.socket_path) for _ in range(2))
+    cluster.pause(*cluster.list_process_ids("target"))
+    with ThreadPoolExecutor() as executor:
+        send_writes(first_client)
+        if restart_kind == "planned":
+            start_drain(executor, daemon, first_client)
+        else:
+            assert first_client.execute_request(FLUSH) == 0  # The writes have then started.
+            daemon.process.kill()
+            daemon.start()
+            second_client = PipelinedNbdClient(daemon.socket_path)
+        error_numbers, seconds = measure_call(execute_writes, second_client)
+        cluster.resume(*cluster.list_process_ids("target"))
+    assert error_numbers == [errno.EIO] * len(blocks)
+    assert seconds < MAX_STALL_SECONDS
