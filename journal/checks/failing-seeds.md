@@ -251,7 +251,7 @@ A seed replays only at its commit. The suffix D stands for `--destroy-data`.
 | 21000161983 | 42fa74f | G4 | Product bug. The only member of an epoch was destroyed, and the metadata was restored. The former replica had received that record, but had restarted since. The nodes knew the epoch, so the salvage lost every block, although that epoch had acknowledged no write. It also fails at e9f080d. | [open](../defects/recovery.md#a-salvage-lost-a-group-because-its-former-replica-had-forgotten-the-last-record); `KnownIssueOfFormerRecord` |
 | 21500109200D | 42fa74f | R8 | Mistake of the simulator, as 10700013788D. An unacknowledged write was repaired and settled, and both its copies were then corrupted. The source crashed and lost the settled flag, which the `syncing` replica kept. It also fails at e9f080d. | oracle fixed in ff3425e5; not replayed |
 | 21500041797D | 42fa74f | continuity | Product bug, as 10400215388. The node still counted the attachment that a metadata recovery assumes. A new discard contained an unconfirmed one of a lost connection, and was refused. It also fails at e9f080d. | [open](../defects/manager.md#a-resend-fails-after-the-last-other-attachment-has-ended); `KnownIssueOfSharedExports` |
-| 21500108303D, 21500146223D, 21500149017D | 42fa74f | continuity | Product limit. An NBD request got the wait of a large one that a planned restart had held, and timed out 5.0, 8.5 and 9.2 s after it was sent. They pass without that rule, and also fail at e9f080d. | [open](../defects/front-end.md#a-request-during-a-planned-restart-took-two-timeouts); `KnownIssueOfHeldInput` |
+| 21500108303D, 21500146223D, 21500149017D | 42fa74f | continuity | Product limit. An NBD request got the wait of a large one that a planned restart had held, and timed out 5.0, 8.5 and 9.2 s after it was sent. They pass without that rule, and also fail at e9f080d. | [open](../defects/front-end.md#a-request-during-a-planned-restart-took-two-timeouts); since [narrowed](../defects/new-request-inherited-the-wait-of-a-held-write.md) |
 | 21000028380, 21000221769 | 42fa74f | healing | Product bug, as 10700095567D, with no damaged drive. The group of a deleted volume moved to one target, which a forced recovery then missed. | [open](../defects/metadata.md#a-missed-epoch-of-a-group-without-volumes-blocks-a-metadata-recovery); `KnownIssueOfUnusedGroups` |
 | 21000350412 | 42fa74f | G7 | Mistake of the simulator, as 10500070858D. The reservation key 0xb10c451c44dd916d preceded the key 0. It also fails at e9f080d. | monitor fixed in ff3425e5; not replayed |
 | 23000012110 | 7bf05b2 | healing | A target lost power 66 ms after an automatic salvage began, and the group waited for a confirmation. No data was lost. | not traced further |
@@ -263,7 +263,7 @@ A seed replays only at its commit. The suffix D stands for `--destroy-data`.
 | 74087883D | 06ca9771 | healing | Mistake of the simulator. A fence made a block unprovable, and the mirror was destroyed before a handover. The wait is right. | oracle fixed in ff3425e5; passes with it |
 | 72009094D | 06ca9771 | G7 | Mistake of the simulator, as 10500070858D. | monitor fixed in ff3425e5; passes with it |
 | 75008851 | 06ca9771 | G5 | Product bug. An NVMe read that a planned restart had held failed after 10.19 s, because its timeout ended at a 250 ms tick. | the last tick now ends at the timeout; not replayed |
-| 72012770D | 06ca9771 | continuity | Product limit, as 21500108303D. A discard that followed the restart by 0.3 s timed out after 8.75 s. | open; `KnownIssueOfHeldInput` |
+| 72012770D | 06ca9771 | continuity | Product limit, as 21500108303D. A discard that followed the restart by 0.3 s timed out after 8.75 s. | open; since [narrowed](../defects/new-request-inherited-the-wait-of-a-held-write.md) |
 | 30000009171, 30000047406, 30000064096, 30000087214, 31000008167D, 31000030538D, 31000033774D, 31000040852D, 31000047739D, 31000062117D, 31000064046D, 31000076488D, 31000087708D, 31000090637D | 34fd9764 | R12 | Product bug. A salvage filed an acknowledged version as dropped by a fence, so no acceptance could return it. The version was unsettled on its source, usually a restored image, and older than the reports from which it was absent. Eight were traced; the others have the same message. | fixed in 43f5d0fe; all pass at 34fd9764 with only that fix; `PreservedVersionsTest.Report*` |
 
 ## Batches around the sector log

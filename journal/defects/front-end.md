@@ -1283,7 +1283,7 @@ The test sends its write after about 45 ms. By reading, the remainder was rounde
 
 **Cost.** A small request that really waited in its client can take 12 s instead of 10 s.
 A tester, which is a model, found that 384 MiB of reads in those 100 ms fail in batches, the last after 12.5 s. They used to fail at once.
-That is open, with no attempt: `test_large_reads_just_after_a_backlog_share_one_timeout` is expected to fail.
+That is open, with no attempt: `KnownIssueOfDeepQueue.LargeReadsJustAfterABacklogShareOneTimeout` is expected to fail.
 
 ## A request during a planned restart took two timeouts
 
@@ -1303,7 +1303,7 @@ A tester, also a model, showed that large writes behind a full socket still took
 
 **Cost.** One probe of each group every 250 ms of a longer drain. Three optional fields of the state that passes to the next process. A new request in that second can fail early:
 it keeps only 5 s, or less if its group was unavailable. The simulator showed this in seeds 21500108303, 21500146223 and 21500149017 (`--destroy-data`). They pass without the rule,
-but large writes then take two timeouts again. `KnownIssueOfHeldInput` is expected to fail.
+but large writes then take two timeouts again. The rule [has since been narrowed](new-request-inherited-the-wait-of-a-held-write.md).
 
 **Not fixed.** A request can take 5 s more than the drain if its own group fails only at the end of a long one. Any other request that waits in its client
 has no known arrival time. The next process's wait for a manager does not count either. The simulator omits those times.

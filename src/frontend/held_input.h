@@ -25,7 +25,8 @@ class HeldInput {
   void consume_bytes(size_t size_bytes, TimePoint now) {
     consumed_bytes_ += size_bytes;
     // The client was blocked in the send of this message, so its next requests have waited with it.
-    if (!parts_.empty() && parts_.back().end_bytes < consumed_bytes_ && size_bytes >= InputBacklog::kLargeMessageBytes) {
+    if (!parts_.empty() && parts_.back().end_bytes < consumed_bytes_ &&
+        size_bytes >= InputBacklog::kLargeMessageBytes) {
       blocked_wait_time_ = parts_.front().wait_time;
       blocked_input_deadline_ = now + kMaxBlockedInputDelay;
     }

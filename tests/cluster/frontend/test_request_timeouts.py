@@ -8,7 +8,6 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness.known_issue import expect_defect, known_issue
 from pipelined_nbd_support import (
     BLOCK_SIZE,
     FLUSH,
@@ -60,23 +59,6 @@ def test_requests_behind_the_limit_of_a_connection_share_one_timeout(cluster, se
     cluster.resume(*cluster.list_process_ids("target"))
     cluster.wait_until_healthy()
     assert client.write_bytes(OLD_BLOCK) == 0
-
-
-# Not strict: the reads must follow the last error within 100 ms.
-@known_issue("each batch of reads gets a longer timeout", False)
-def test_large_reads_just_after_a_backlog_share_one_timeout(cluster, server):
-    client, data = PipelinedNbdClient(server.socket_path), bytes(32 * MIB)
-    pause_targets(cluster)
-    with ThreadPoolExecutor() as executor:
-        sender = executor.submit(lambda: [client.send_write(data) for _ in range(4)])
-        assert [client.receive_reply()[0] for _ in range(4)] == [errno.EIO] * 4
-        sender.result()
-    start_time = time.monotonic()
-    for _ in range(12):
-        client.send_request(READ, 0, len(data))
-    assert [client.receive_reply()[0] for _ in range(12)] == [errno.EIO] * 12
-    with expect_defect():
-        assert time.monotonic() - start_time < 11
 
 
 def test_new_requests_do_not_share_the_timeout_of_a_backlog(cluster, server):

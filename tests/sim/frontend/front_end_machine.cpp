@@ -255,7 +255,7 @@ bool FrontEndMachine::is_export_resuming(const std::string& volume_name) const {
   });
 }
 
-// G5 omits the wait for a manager, which is a known defect, but not the wait for an unavailable volume.
+// G5 omits the wait for a manager until the export accepts requests, but not that for an unavailable volume.
 Task<> FrontEndMachine::observe_resumption(std::string volume_name, AttachmentId attachment_id) {
   context_.count_event("front_end.delayed_resumption");
   const Duration start_time = context_.get_elapsed_time();

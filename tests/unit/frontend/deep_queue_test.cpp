@@ -14,6 +14,7 @@ namespace {
 class DeepQueueTest : public FrontendFixture {
  protected:
   static constexpr double kMaxReplySeconds = 13;
+  static constexpr double kMaxDefectSeconds = 30;  // Longer is a hang, which no known issue covers.
   static constexpr size_t kLargeReadBytes = 2 << 20;
   static constexpr size_t kLargeReadsPerBatch = 32;  // 64 MiB.
 
@@ -74,13 +75,27 @@ TEST_F(KnownIssueOfDeepQueue, LargeReadsShareOneTimeoutBesideAWriteToAnAvailable
   start_large_reads(true);
   const double reply_seconds = measure_last_reply_seconds();
   EXPECT_EQ(write_error, nbd::kSuccess);
+  EXPECT_LE(reply_seconds, kMaxDefectSeconds);
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(reply_seconds, kMaxReplySeconds), "reply_seconds");
 }
 
 TEST_F(KnownIssueOfDeepQueue, FourQueuesOfReadsShareOneTimeout) {
   start_unavailable_reads(4 * Connection::kMaxRequestCount, kBlockSize);
   const double reply_seconds = measure_last_reply_seconds();
+  EXPECT_LE(reply_seconds, kMaxDefectSeconds);
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(reply_seconds, kMaxReplySeconds), "reply_seconds");
+}
+
+TEST_F(KnownIssueOfDeepQueue, LargeReadsJustAfterABacklogShareOneTimeout) {
+  std::deque<std::optional<uint32_t>> write_errors(kLargeReadsPerBatch + 2);
+  for (std::optional<uint32_t>& error : write_errors)
+    requests.spawn(store_value(client->write(kBlockSize, buffer), error));
+  run(requests.wait_for_all());
+  EXPECT_EQ(std::ranges::count(write_errors, uint32_t{EIO}), write_errors.size());
+  start_unavailable_reads(6 * kLargeReadsPerBatch, kLargeReadBytes);
+  const double reply_seconds = measure_last_reply_seconds();
+  EXPECT_LE(reply_seconds, kMaxDefectSeconds);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(reply_seconds, 11), "reply_seconds");
 }
 
 }  // namespace
