@@ -47,8 +47,10 @@ class Drive {
   virtual bool has_unwritten_extents() const { return true; }
   // Whether all of its space was allocated before it was opened, so that using more of it costs nothing.
   virtual bool is_preallocated() const { return false; }
-  // An estimate of how much more allocate() can back, as of its last call.
+  // An estimate of how much more allocate() can back, as of its last call or the last refresh.
   virtual uint64_t get_growth_limit_bytes() const { return UINT64_MAX; }
+  // Does not wait for the result.
+  virtual void refresh_growth_limit() {}
 
   virtual Task<Status> read(uint64_t offset_bytes, MutableByteSpan data) = 0;
   // The same, but bypasses any cache of the host.

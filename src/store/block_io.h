@@ -61,6 +61,9 @@ class BlockIo {
   // Called, possibly within a store operation, when that count may have changed by an eighth or more.
   virtual void set_free_space_callback(std::function<void()> callback) = 0;
 
+  // Call periodically, because other files change the space of a sparse one.
+  virtual void poll_free_space() = 0;
+
   // R6: call before a background write. Waits, for at most 100 ms, while reclaim or file growth is so far
   // behind that the write could make foreground writes wait for log space.
   virtual Task<> wait_for_background_space() = 0;

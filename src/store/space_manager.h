@@ -50,6 +50,7 @@ class SpaceManager {
   void set_free_space_callback(std::function<void()> callback) { free_space_callback_ = std::move(callback); }
   // Call when the free blocks have changed other than by an append.
   void notify_free_space();
+  void poll_free_space();
   // See StoreStatistics.
   bool is_file_system_full() const;
   bool is_awaiting_repairs() const { return state_.environment.get_time() < repair_deadline_; }
@@ -91,6 +92,7 @@ class SpaceManager {
   uint64_t tail_slack_bytes_ = 0;
   uint64_t write_count_limit_ = 0;
   std::function<void()> free_space_callback_;
+  uint64_t notified_free_count_ = 0;
   uint64_t notification_block_count_ = 0;  // Appends call it from this count of stored blocks on.
   uint32_t known_free_zone_count_ = UINT32_MAX;
   uint64_t started_checkpoint_count_ = 0;

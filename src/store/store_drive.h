@@ -43,6 +43,7 @@ class StoreDrive {
   bool has_unwritten_extents() const { return drive_.has_unwritten_extents(); }
   bool is_preallocated() const { return drive_.is_preallocated(); }
   uint64_t get_growth_limit_bytes() const { return drive_.get_growth_limit_bytes(); }
+  void refresh_growth_limit() { drive_.refresh_growth_limit(); }
 
   // Reads 4 KiB at each sector, in parallel. A block that stays unreadable is returned as zeros, for the
   // caller's checksum to reject. Cancellation does not wait for the drive.

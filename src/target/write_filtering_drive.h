@@ -18,6 +18,7 @@ class WriteFilteringDrive : public Drive {
   bool has_unwritten_extents() const override { return drive_->has_unwritten_extents(); }
   bool is_preallocated() const override { return drive_->is_preallocated(); }
   uint64_t get_growth_limit_bytes() const override { return drive_->get_growth_limit_bytes(); }
+  void refresh_growth_limit() override { drive_->refresh_growth_limit(); }
 
   Task<Status> read(uint64_t offset_bytes, MutableByteSpan data) override {
     return drive_->read(offset_bytes, data);

@@ -18,6 +18,11 @@ class SimulatedDrive final : public Drive {
   uint32_t get_alignment_bytes() const override { return disk_->alignment_bytes_; }
   bool is_preallocated() const override { return disk_->is_preallocated; }
   uint64_t get_growth_limit_bytes() const override { return growth_limit_bytes_; }
+  void refresh_growth_limit() override {
+    growth_limit_bytes_ = disk_->faults.is_full ? 0 : disk_->faults.max_allocated_bytes;
+    if (growth_limit_bytes_ != UINT64_MAX)
+      growth_limit_bytes_ -= std::min(growth_limit_bytes_, disk_->get_allocated_bytes());
+  }
 
   Task<Status> read(uint64_t offset_bytes, MutableByteSpan data) override {
     check_buffer(offset_bytes, data);
@@ -74,8 +79,7 @@ class SimulatedDrive final : public Drive {
     check_range(offset_bytes, size_bytes);
     co_await wait_for_device();
     const bool is_allocated = disk_->reserve_space(offset_bytes, size_bytes);
-    const uint64_t max_bytes = disk_->faults.is_full ? 0 : disk_->faults.max_allocated_bytes;
-    growth_limit_bytes_ = max_bytes - std::min(max_bytes, disk_->get_allocated_bytes());
+    refresh_growth_limit();
     co_return is_allocated ? Status() : make_no_space_error();
   }
 

@@ -87,6 +87,7 @@ class ReplicaFanOut final : private Runnable, private MirrorGroup::Observer {
   // Sends the next request for a window or a reservation, or else the write.
   void acquire_space();
   void finish_space_call(const ReplicaCall& call);
+  void prepare_reservation_wait(int replica_index);
   void release_space(ReplicaMask mask);
   void send_deferred_writes();
   void handle_reply(ReplicaCall& call, const DataReply& reply);

@@ -201,6 +201,17 @@ TEST_F(RefusedWriteTest, ReservationsOfAStoppedNodeExpire) {
   expect_equal_copies();
 }
 
+TEST_F(RefusedWriteTest, IdleWriterLearnsThatAnotherFileHasFilledTheFileSystem) {
+  Client& writer = attach(pb::ATTACHMENT_MODE_EXCLUSIVE);
+  ASSERT_EQ(write_bytes(writer, 0, make_bytes(1)), ErrorCode::kOk);
+  simulation_.run_for(3s);
+  former_->disk->faults.is_full = true;
+  former_->disk->faults.latency = 5ms;
+  simulation_.run_for(2s);
+  ASSERT_EQ(write_bytes(writer, 8 * kMib, make_bytes(2, kRefusedBytes)), ErrorCode::kNoSpace);
+  expect_equal_copies();
+}
+
 TEST_F(RefusedWriteTest, DrivesWithSpaceNeedNoReservation) {
   Client& writer = attach(pb::ATTACHMENT_MODE_EXCLUSIVE);
   requests_.clear();
@@ -208,9 +219,40 @@ TEST_F(RefusedWriteTest, DrivesWithSpaceNeedNoReservation) {
   EXPECT_EQ(count_requests(Opcode::kReserveSpace) + count_requests(Opcode::kProbe), 0);
 }
 
+// The parameter selects the larger of two small drives. If writes reserve there first, they start within its
+// window, and so come to hold only the other drive.
+class ReservationOrderTest : public ClientTest, public testing::WithParamInterface<int> {};
+
+TEST_P(ReservationOrderTest, WritesOfManyNodesDoNotWaitForEachOther) {
+  const std::array mirrors{&get_replica_target(0), &get_replica_target(1)};
+  for (Target& target : targets_) {
+    if (std::ranges::count(mirrors, &target) == 0) target.shard.reset();
+  }
+  for (Target* target : mirrors) {
+    target->shard.reset();
+    target->disk = simulation_.create_disk("small", (target == mirrors[GetParam()] ? 13 : 11) * kMib);
+    start_target(*target);
+    simulation_.run_for(60s);
+  }
+  create_volume("large", 256 * kMib);
+  std::vector<Client*> writers;
+  while (writers.size() < 4) writers.push_back(&attach(pb::ATTACHMENT_MODE_SHARED, 2500ms, "large"));
+  const Bytes data = make_bytes(1, kMib);
+  std::deque<const PendingStatus*> statuses;
+  std::set<ErrorCode> results;
+  for (uint64_t index = 0; index < 128; ++index) {
+    statuses.push_back(&start_io(writers[index % writers.size()]->volume->write(index * kMib, data)));
+    if (index >= 32) results.insert(wait_for(*statuses[index - 32]));
+  }
+  for (const PendingStatus* status : statuses) results.insert(wait_for(*status));
+  EXPECT_EQ(results, std::set({ErrorCode::kOk, ErrorCode::kNoSpace}));
+}
+
+INSTANTIATE_TEST_SUITE_P(EachLargerDrive, ReservationOrderTest, testing::Values(0, 1));
+
 using KnownIssueOfRefusedWrites = RefusedWriteTest;
 
-TEST_F(KnownIssueOfRefusedWrites, RangeIsReadableAfterAnotherFileHasFilledTheFileSystem) {
+TEST_F(KnownIssueOfRefusedWrites, RangeIsReadableIfAnotherFileFillsTheFileSystemJustBeforeTheWrite) {
   Client& writer = attach(pb::ATTACHMENT_MODE_SHARED);
   Client& other_writer = attach(pb::ATTACHMENT_MODE_SHARED);
   ASSERT_EQ(write_bytes(other_writer, 0, make_bytes(1)), ErrorCode::kOk);
