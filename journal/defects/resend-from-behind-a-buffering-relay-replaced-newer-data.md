@@ -12,7 +12,7 @@ evicted above 65,536 records. A client that reuses its cookies, as QEMU does, co
 **Rejected.** Keeping them like the last 512: fio in a container ends without `NBD_CMD_DISC`, so 64 runs would fail the export, and 32 times as many valid repeats would fail
 until the next attach. Detecting a deep queue: the daemon sees none if it answers as fast as the client sends.
 
-**What remains:** a queue above 16,384, or one above 512 whose client resends after its window. Compare two histories. In one, a client with one request outstanding writes N
+**What remains:** a queue above 16,384, or one above 512 whose client does not resend first. Compare two histories. In one, a client with one request outstanding writes N
 blocks through a relay, has every reply, and exits. In the other, the client sends the same writes at the same times, the relay holds all replies, and dies. The daemon
 reads and writes the same bytes in both. A later write that equals the first one is new in the first history and must succeed, because there was no fault. In the second it must fail.
 

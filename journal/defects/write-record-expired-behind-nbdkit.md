@@ -6,7 +6,7 @@
 
 **Cause.** A record that an equal write had matched expired after 10 minutes if its client has a resend window. Only Linux stops resending after that time.
 
-**Fix.** A record now says whether its client is Linux, and only those expire. The records of earlier releases lack the bit, and do not.
+**Fix.** A record now says whether its client is Linux, and [only those expire](linux-record-expired-while-its-host-was-away.md). The records of earlier releases lack the bit, and do not.
 
 An [earlier attempt](resend-from-a-deep-queue-replaced-newer-data.md) stopped because the error of a valid repeat behind nbdkit would then have no end. It has two: such a
 record still applies only within a resend window, and once it has failed a write, the next attach drops it and takes a new export name. Without the second, the next export

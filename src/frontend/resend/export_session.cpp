@@ -9,6 +9,7 @@ namespace {
 constexpr Duration kMinPollInterval = 10ms;
 // A longer interval between two commands may be a stall of the client, the network or this process.
 constexpr Duration kMaxActiveInterval = 1s;
+constexpr size_t kMaxOvertakenWriteCount = 4096;
 
 }  // namespace
 
@@ -111,6 +112,29 @@ bool ExportSession::poll_replaced_input() {
   return may_have_replaced_input_;
 }
 
+void ExportSession::record_new_write(uint64_t write_id) {
+  if (++new_write_count_ > queue_depth_ || !may_be_relay() || !may_resend_on_other_session()) return;
+  for (ExportSession* other : list_replaced_sessions()) {
+    if (other->overtaken_write_ids_.size() == kMaxOvertakenWriteCount)
+      other->overtaken_write_ids_.pop_front();
+    other->overtaken_write_ids_.push_back(write_id);
+  }
+}
+
+// An original arrives only once.
+bool ExportSession::take_overtaken_write(uint64_t write_id) {
+  const auto found = std::ranges::find(overtaken_write_ids_, write_id);
+  if (found == overtaken_write_ids_.end()) return false;
+  overtaken_write_ids_.erase(found);
+  return true;
+}
+
+// Linux resends at once on a connection, but may take any time to get one.
+bool ExportSession::has_finished_resending() const {
+  return has_resend_timeout() &&
+         export_->environment_.get_time() - open_time_ >= ResendRecords::kMatchedRecordTimeout;
+}
+
 ExportSession::Reply& ExportSession::get_last_reply(uint64_t tag) {
   constexpr uint64_t kFibonacciMultiplier = 0x9e3779b97f4a7c15;
   return last_replies_[tag * kFibonacciMultiplier >> (64 - kReplyIndexBits)];
@@ -186,11 +210,12 @@ void ExportSession::confirm_replies_beyond_queue() {
   }
 }
 
-// Few clients have such a queue, so the record applies only within a resend window, and can be evicted.
+// Few clients have such a queue, so the record applies only to the first writes of a session, and can be
+// evicted.
 void ExportSession::retain_relayed_write(WriteTable::Entry& entry) {
   WriteRecord& record = writes_.get_record(entry);
   record.flags |= WriteRecord::kMatched;
-  record.was_delivered = record.has_resend_window = 1;
+  record.was_delivered = record.has_resend_window = record.precedes_queue = 1;
   entry.AutoUnlinkHook::unlink();
   relayed_writes_.push_back(entry);
 }

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <bit>
+#include <boost/container_hash/hash.hpp>
 
 #include "base/simulation_hooks.h"
 
@@ -20,6 +21,15 @@ constexpr Duration kOptionalQueryTimeout = 1500ms;
 WriteTable::Entries sort_by_address(WriteTable::Entries entries) {
   std::ranges::sort(entries);
   return entries;
+}
+
+// A collision costs at most one error.
+uint64_t compute_write_id(const ExportWrite& write) {
+  size_t id = write.checksum;
+  for (const uint64_t value :
+       {write.range.offset_bytes, write.range.size_bytes, uint64_t{to_integer(write.kind)}})
+    boost::hash_combine(id, value);
+  return id;
 }
 
 }  // namespace
@@ -84,7 +94,13 @@ Status ResendDetector::prepare_write() {
 }
 
 void ResendDetector::limit_records() {
-  if (!records_.limit_abandoned_writes())
+  const auto has_finished_resending = [this](WriteRecord::Protocol protocol) {
+    return std::ranges::any_of(export_.sessions_, [&](const AutoUnlinkHook& hook) {
+      const auto& session = static_cast<const ExportSession&>(hook);
+      return session.protocol_ == protocol && session.has_finished_resending();
+    });
+  };
+  if (!records_.limit_abandoned_writes(has_finished_resending))
     export_.fail(fmt::format("lost connections have left more than {} unconfirmed writes",
                              WriteTable::kMaxAbandonedCount));
 }
@@ -103,7 +119,11 @@ bool ResendDetector::detect_resend(const ExportWrite& write) {
     records_.get_client_processes().remove_writes_of_exited_clients();
     is_resend = !find_originals(write).empty();
   }
-  return is_resend;
+  const uint64_t write_id = compute_write_id(write);
+  may_be_late_original_ = session_.take_overtaken_write(write_id);
+  if (is_resend || may_be_late_original_) return true;
+  session_.record_new_write(write_id);
+  return false;
 }
 
 uint8_t ResendDetector::get_unknown_attachment_flags() const {
@@ -126,9 +146,11 @@ Result<Resend> ResendDetector::begin_resend(const ExportWrite& write, bool knows
   const uint8_t unknown_flags = knows_attachments ? 0 : get_unknown_attachment_flags();
   // The reply to the resend can be lost too, so its record inherits the flags.
   const WriteTable::Entries originals = find_originals(write);
-  uint8_t flags = 0;
+  // The client of a late original has had the reply to its resend.
+  uint8_t flags = may_be_late_original_ ? kConflictFlags : 0;
   for (const Entry* original : originals) flags |= get_flags(*original);
   const bool has_visible_original =
+      may_be_late_original_ ||
       std::ranges::any_of(originals, std::bind_front(&ResendDetector::is_visible, this));
   may_have_written_ |= has_visible_original;
   const uint8_t possible_flags = has_visible_original ? unknown_flags | flags : 0;
@@ -140,11 +162,11 @@ Result<Resend> ResendDetector::begin_resend(const ExportWrite& write, bool knows
   const bool is_late = std::ranges::any_of(originals, [this](const Entry* original) {
     return original->process_id == 0 && (may_resend_late(original) || !records_.can_expire(*original));
   });
-  const auto was_delivered = [this](const Entry* original) {
-    return table_.get_record(*original).was_delivered != 0;
-  };
-  if (arrived_in_resend_window_ && session_.may_be_relay() && std::ranges::any_of(originals, was_delivered))
-    session_.extend_resend_window();
+  for (Entry* original : originals) {
+    if (arrived_in_resend_window_ && table_.get_record(*original).precedes_queue != 0 &&
+        !std::exchange(original->has_extended_window, true))
+      session_.extend_resend_window();
+  }
   const WriteTable::Entries sorted_originals = sort_by_address(originals);
   const Result<Entry*> entry = record_write_start(write, flags, sorted_originals);
   if (!entry.is_ok()) return entry.get_status();
@@ -259,6 +281,7 @@ WriteTable::Entries ResendDetector::find_originals(const ExportWrite& write) con
   for (Entry* entry : candidates) {
     const WriteRecord& record = table_.get_record(*entry);
     if (record.kind != write.kind || record.protocol != session_.protocol_) continue;
+    if (record.precedes_queue != 0 && follows_new_write_) continue;
     const uint8_t match_flags =
         WriteRecord::kMatched | (record.range == write.range ? 0 : WriteRecord::kMatchedInside);
     if ((record.flags & match_flags) != 0 && !may_be_overtaken_resend(*entry)) continue;

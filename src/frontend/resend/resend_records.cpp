@@ -52,7 +52,8 @@ bool ResendRecords::can_expire(const WriteTable::Entry& entry) {
          (record.has_resend_window != 0 && record.matches_any_data());
 }
 
-bool ResendRecords::limit_abandoned_writes() {
+bool ResendRecords::limit_abandoned_writes(
+    const std::function<bool(WriteRecord::Protocol)>& has_finished_resending) {
   const auto is_matched = [](const WriteRecord& record) {
     return (record.flags & WriteRecord::kMatched) != 0;
   };
@@ -63,7 +64,12 @@ bool ResendRecords::limit_abandoned_writes() {
           std::max(*matched_record_deadline_, gate_.get_last_stall_time() + kMatchedRecordTimeout)) {
     matched_record_deadline_.reset();
     writes_.remove_abandoned_entries([&](const WriteTable::Entry& entry) {
-      return is_matched(writes_.get_record(entry)) && can_expire(entry);
+      const WriteRecord& record = writes_.get_record(entry);
+      if (!is_matched(record) || !can_expire(entry)) return false;
+      if (record.has_resend_timeout == 0 || is_harmless(record) || has_finished_resending(record.protocol))
+        return true;
+      retain_matched_records();
+      return false;
     });
   }
   if (writes_.get_abandoned_count() <= WriteTable::kEvictionCount ||

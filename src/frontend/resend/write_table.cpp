@@ -51,7 +51,7 @@ void WriteTable::index_entry(Entry& entry) {
   entry.reply_number = entry.end_sequence = entry.replacement_sequence = kNever;
   entry.reply_end_bytes = kNever;
   entry.process_id = 0;
-  entry.is_observed_only_by_session = false;
+  entry.is_observed_only_by_session = entry.has_extended_window = false;
   overlap_index_.insert(entry);
   used_size_classes_ |= 1U << SizeClassAndOffset()(entry).first;
 }

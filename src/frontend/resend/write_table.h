@@ -43,7 +43,9 @@ struct WriteRecord {
   uint8_t flags = 0;
   Protocol protocol : 4 = Protocol::kNbd;
   uint8_t has_resend_timeout : 1 = 0;  // 1 if its client is known to stop resending, as Linux does.
-  uint8_t reserved_bits : 3 = 0;
+  uint8_t precedes_queue : 1 =
+      0;  // 1 if a relay has read its reply, and a full queue of later ones was sent.
+  uint8_t reserved_bits : 2 = 0;
   uint8_t ends_with_export : 1 = 0;   // 1 if its client cannot reach a later export.
   uint8_t was_delivered : 1 = 0;      // 1 if a direct client has read its reply, or a relay a queue ago.
   uint8_t has_resend_window : 1 = 0;  // 1 if its client is known to resend within a resend window.
@@ -112,6 +114,7 @@ class WriteTable {
     uint64_t opened_session_count = 0;  // Of the export, when the command arrived.
     uint32_t client_id = 0;
     bool is_observed_only_by_session = false;
+    bool has_extended_window = false;
     int process_id = 0;                 // Of the client, if nobody can resend the write after its exit.
     uint64_t reply_number = kNever;     // Counts the replies of `session`.
     uint64_t reply_end_bytes = kNever;  // In the output of `session`.
