@@ -34,9 +34,16 @@ void limit_record_count(ClusterState& state, const std::string& prefix) {
                                        state.node_records.lower_bound(prefix + '~')) |
                  std::views::values;
   if (std::cmp_less(std::ranges::distance(records), kMaxRecordCountPerNode)) return;
-  const auto get_revision = [](const NodeRecord& record) { return record.stored->revision(); };
+  const auto get_rank = [&](const NodeRecord& record) {
+    const auto has_session = [&](uint64_t id) {
+      const Attachment* attachment = state.find_attachment(id);
+      return attachment != nullptr && attachment->node != nullptr;
+    };
+    return std::pair(std::ranges::any_of(record.stored->attachment_ids(), has_session),
+                     record.stored->revision());
+  };
   pb::NodeRecord removal;
-  removal.set_path((*std::ranges::min_element(records, {}, get_revision)).stored->path());
+  removal.set_path((*std::ranges::min_element(records, {}, get_rank)).stored->path());
   spdlog::warn("removing the node record {}: its node has {} of them", removal.path(),
                kMaxRecordCountPerNode);
   state.set_node_record(std::move(removal));
