@@ -81,17 +81,8 @@ void Export::stop_io(std::string_view cause) {
 }
 
 void Export::record_writer(uint32_t client_id) {
-  has_unchecked_writer_change_ |= std::exchange(last_writer_id_, client_id).value_or(client_id) != client_id;
-}
-
-uint64_t Export::request_clock_query() {
-  const std::optional<Status> status = clock_query_.get_status(clock_query_number_);
-  if (std::exchange(has_unchecked_writer_change_, false) || (status && !status->is_ok())) {
-    clock_query_number_ = clock_query_.request_state();
-  } else if (status) {
-    return 0;
-  }
-  return clock_query_number_;
+  if (std::exchange(last_writer_id_, client_id).value_or(client_id) != client_id)
+    writer_change_time_ = environment_.get_time();
 }
 
 const Status& Export::admit_request() {

@@ -8,6 +8,7 @@
 #include "client/io/attachment.h"
 #include "frontend/cancelled_requests.h"
 #include "frontend/held_requests.h"
+#include "frontend/hidden_pause_check.h"
 #include "frontend/operation_gate.h"
 #include "frontend/resend/resend_records.h"
 #include "frontend/volume_state_query.h"
@@ -92,9 +93,7 @@ class Export {
   // See Attachment::change_approved_reservation() for `approve`.
   Task<Result<pb::Reservation>> change_reservation(pb::ReservationRequest request,
                                                    ReservationApproval approve = {});
-  // As in Attachment.
-  void probe_next_group() { attachment_->probe_next_group(); }
-  Task<> probe_all_groups() { return attachment_->probe_all_groups(); }
+  HiddenPauseCheck& get_pause_check() { return pause_check_; }
   // Asks the manager for the volume's state. All calls in one manager outage share `timeout`, so that a
   // client with a short request timeout does not resend indefinitely.
   Task<Status> refresh_volume_state(Duration timeout);
@@ -113,9 +112,6 @@ class Export {
 
   void handle_attachment_change();
   void record_writer(uint32_t client_id);
-  // Returns a query of the targets that follows the last change of the writing client, or 0 if none is
-  // needed.
-  uint64_t request_clock_query();
   void stop_io(std::string_view cause);
   // Returns get_status() for a request that has not started, and reports it if the export has failed.
   const Status& admit_request();
@@ -144,10 +140,9 @@ class Export {
   uint64_t successful_write_count_ = 0;
   size_t buffered_bytes_ = 0;
   VolumeStateQuery state_query_{environment_, *attachment_};
-  VolumeStateQuery clock_query_{environment_, *attachment_, VolumeStateQuery::Source::kTargets};
-  std::optional<uint32_t> last_writer_id_;    // The client id of the last write that has started.
-  bool has_unchecked_writer_change_ = false;  // Since the last request of clock_query_.
-  uint64_t clock_query_number_ = 0;
+  HiddenPauseCheck pause_check_{environment_, *attachment_};
+  std::optional<uint32_t> last_writer_id_;  // The client id of the last write that has started.
+  TimePoint writer_change_time_ = TimePoint::min();
   IntrusiveList<AutoUnlinkHook> sessions_;
   uint64_t opened_session_count_ = 0;  // Includes the ended ones. Those of the previous process count as one.
 };

@@ -20,12 +20,8 @@ Task<Status> VolumeStateQuery::refresh_state(TimePoint deadline) {
 Task<> VolumeStateQuery::run_queries() {
   while (completed_count_ < required_count_) {
     start_time_ = environment_.get_time();
-    if (source_ == Source::kTargets) {
-      last_status_ = co_await attachment_.check_attachment();
-    } else {
-      // The reply to a reservation report has the whole volume state.
-      last_status_ = (co_await attachment_.change_reservation({})).get_status();
-    }
+    // The reply to a reservation report has the whole volume state.
+    last_status_ = (co_await attachment_.change_reservation({})).get_status();
     ++completed_count_;
     completions_.notify_all();
   }

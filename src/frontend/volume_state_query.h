@@ -5,17 +5,13 @@
 
 namespace twinblock {
 
-// Asks for the state of an attachment. A query of the manager costs a metadata commit, so one runs at a time,
-// and its answer serves all calls that preceded it.
+// Asks the manager for the volume state of an attachment. Each query costs a metadata commit, so one runs at
+// a time, and its answer serves all calls that preceded it.
 class VolumeStateQuery {
  public:
-  // Only the manager has the volume state. The targets report a fence, and their clocks.
-  enum class Source : uint8_t { kManager, kTargets };
-
-  VolumeStateQuery(Environment& environment, Attachment& attachment, Source source = Source::kManager)
+  VolumeStateQuery(Environment& environment, Attachment& attachment)
       : environment_(environment),
         attachment_(attachment),
-        source_(source),
         completions_(environment),
         queries_(environment) {}
 
@@ -36,7 +32,6 @@ class VolumeStateQuery {
 
   Environment& environment_;
   Attachment& attachment_;
-  Source source_;
   uint64_t completed_count_ = 0;
   uint64_t required_count_ = 0;
   TimePoint start_time_;

@@ -67,7 +67,9 @@ class Attachment {
   virtual TimePoint get_running_time(Environment& environment) const { return environment.get_time(); }
   // F4: the total of this machine's pauses that only the clocks of the targets show. See HiddenPauseMeter.
   virtual Duration get_hidden_pause() const { return {}; }
-  // Both update that total. The first asks another group on each call, and the second takes at most 1 s.
+  // That total includes the pauses before this time.
+  virtual TimePoint get_pause_check_time() const { return TimePoint::max(); }
+  // Both advance that time. The first asks another group on each call, and the second takes at most 1 s.
   virtual void probe_next_group() {}
   virtual Task<> probe_all_groups() { co_return; }
   // Completes once a group of the volume has answered a probe, or IO to it would fail at once.

@@ -50,6 +50,7 @@ class VolumeAttachment final : public Attachment {
     return control_.get_running_time(environment);
   }
   Duration get_hidden_pause() const override { return control_.get_hidden_pause(); }
+  TimePoint get_pause_check_time() const override { return control_.get_pause_check_time(); }
   void probe_next_group() override {
     if (!is_fenced()) control_.send_keepalive();
   }

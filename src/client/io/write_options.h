@@ -20,6 +20,11 @@ struct WriteOptions {
   bool is_continuation = false;   // A compare-and-write whose request the IOPS limit has already counted.
 
   bool approve_transmission() const { return guard == nullptr || guard->approve_transmission(); }
+  // For a write that another one would carry, and that cannot wait.
+  bool approve_immediate_transmission() const {
+    uint64_t ticket = 0;
+    return guard == nullptr || (guard->is_approval_ready(ticket) && guard->approve_transmission());
+  }
 };
 
 }  // namespace twinblock

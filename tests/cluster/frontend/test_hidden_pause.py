@@ -1,68 +1,11 @@
 """A pause that also stops the daemon's clocks, as that of a virtual machine does (rule F4)."""
 
-import contextlib
 import struct
-import time
-from pathlib import Path
 
-import pytest
-
-from frontend_support import Daemon
-from nvme_queue_support import NvmeQueue, get_nvme_endpoint
+from hidden_pause_support import PausableExport
 from pipelined_nbd_support import BLOCK_SIZE, NEW_BLOCK, OLD_BLOCK, PipelinedNbdClient
 
-LIBFAKETIME = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
-WRITE, SET_FEATURES, KEEP_ALIVE_FEATURE, REGISTER, REPORT = 1, 9, 0x0F, 0x0D, 0x0E
-# The controller expires 4 s after its keep-alive timeout.
-KEEP_ALIVE_TIMEOUT_MS, PAUSE_SECONDS = 1000, 6
-
-
-class PausableExport:
-    def __init__(self, cluster, mode):
-        self.clock_path = cluster.work_directory / "clock"
-        self.clock_path.write_text("+0")
-        self.daemon = Daemon(cluster)
-        assert self.daemon.process.terminate() == 0
-        variables = [f"LD_PRELOAD={LIBFAKETIME}", f"FAKETIME_TIMESTAMP_FILE={self.clock_path}"]
-        self.daemon.launcher = [
-            "env",
-            *variables,
-            "FAKETIME_NO_CACHE=1",
-            "ASAN_OPTIONS=verify_asan_link_order=0",
-        ]
-        self.daemon.start()
-        self.export = self.daemon.attach(cluster.create_volume("volume", fence_timeout="5m"), mode=mode)
-
-    def connect_host(self, keep_alive_timeout_ms=KEEP_ALIVE_TIMEOUT_MS):
-        with pytest.MonkeyPatch.context() as patch:
-            patch.setattr("queues.HOST_NQN", self.export["host_nqn"])
-            self.admin_queue = NvmeQueue(*get_nvme_endpoint(self.export), 0, 0xFFFF)
-            self.queue = self.admin_queue.connect_io_queue()
-        assert self.queue.write(0, bytes(BLOCK_SIZE))[0] == "ok"
-        dwords = (KEEP_ALIVE_FEATURE, keep_alive_timeout_ms, 0)
-        assert self.admin_queue.execute_command(SET_FEATURES, dwords)[0] == "ok"
-
-    @contextlib.contextmanager
-    def pause_machine(self, seconds=PAUSE_SECONDS):
-        """The body runs at the end of the pause."""
-        self.daemon.process.pause()
-        start_time = time.monotonic()
-        time.sleep(seconds)
-        yield
-        self.clock_path.with_suffix(".new").write_text(f"-{time.monotonic() - start_time - 0.05:.3f}")
-        self.clock_path.with_suffix(".new").rename(self.clock_path)
-        self.daemon.process.resume()
-
-    @contextlib.contextmanager
-    def send_command(self, opcode, dwords, data):
-        """Waits at the end until the daemon has answered or closed the queue."""
-        with self.queue.open_request() as command_id:
-            yield lambda: self.queue.send_bytes(self.queue.encode_command(command_id, opcode, dwords, data))
-            with contextlib.suppress(ConnectionError):
-                self.queue.wait_for_completion(command_id)
-
-    def send_old_write(self):
-        return self.send_command(WRITE, self.queue.encode_range(0, BLOCK_SIZE), OLD_BLOCK)
+REGISTER, REPORT = 0x0D, 0x0E
 
 
 def test_write_of_an_expired_controller_does_not_replace_that_of_another_node(cluster):

@@ -22,7 +22,7 @@ class HiddenPauseMeterTest : public testing::Test {
   void exchange_message(const std::string& name, Duration reply_delay = 1ms) {
     const TimePoint send_time = now += 1ms;
     const uint32_t clock_ticks = read_target_clock(name);
-    meter.record_reply(name, clock_ticks, send_time, now += reply_delay);
+    meter.record_reply({name, incarnation, clock_ticks, send_time}, now += reply_delay);
   }
   void pause_machine(Duration duration) {
     for (auto& [name, offset] : offsets) offset += duration;
@@ -32,6 +32,7 @@ class HiddenPauseMeterTest : public testing::Test {
     EXPECT_GE(meter.get_total_pause(), expected - kTolerance);
   }
 
+  uint64_t incarnation = 1;
   TimePoint now{1h};
   HiddenPauseMeter::Offsets offsets{{"first", 5h}, {"second", -30min}};
   HiddenPauseMeter meter;
@@ -48,7 +49,7 @@ TEST_F(HiddenPauseMeterTest, ReplyFromBeforeThePauseDoesNotCountItAgain) {
   const uint32_t clock_ticks = read_target_clock("second");
   pause_machine(14s);
   exchange_message("first");
-  meter.record_reply("second", clock_ticks, send_time, now);
+  meter.record_reply({"second", incarnation, clock_ticks, send_time}, now);
   exchange_message("second");
   expect_total_pause(14s);
 }
@@ -65,6 +66,17 @@ TEST_F(HiddenPauseMeterTest, DelayDriftAndRebootAreNoPause) {
   pause_machine(5s);
   exchange_message("first");
   expect_total_pause(5s);
+}
+
+TEST_F(HiddenPauseMeterTest, RestartedTargetShowsAPauseButNotTheUptimeOfAnotherMachine) {
+  ++incarnation;
+  offsets["first"] += 24h;
+  exchange_message("first");
+  expect_total_pause(0s);
+  ++incarnation;
+  pause_machine(14s);
+  exchange_message("first");
+  expect_total_pause(14s);
 }
 
 TEST_F(HiddenPauseMeterTest, NextProcessSeesAPauseDuringThePlannedRestart) {

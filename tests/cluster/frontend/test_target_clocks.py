@@ -1,0 +1,94 @@
+"""The clocks of the targets, with which a daemon measures a pause of its machine (rule F4)."""
+
+import contextlib
+import time
+from functools import partial
+
+from harness.machine import TWINBLOCK
+from hidden_pause_support import KEEP_ALIVE_FEATURE, SET_FEATURES, WRITE, PausableExport
+from nvme_queue_support import connect_queues, serve_nvme
+from pipelined_nbd_support import NEW_BLOCK, OLD_BLOCK, PipelinedNbdClient
+
+KEEP_ALIVE = 0x18
+SECTOR_SIZE = 512
+STRIPE_UNIT_BYTES = 128 << 10
+
+
+def find_first_group(cluster):
+    """Returns the targets of the group with the lowest id, and an offset that none of them holds."""
+    volume = cluster.show_volume("volume")
+    targets_by_group = {
+        group["group_id"]: {replica["target"] for replica in group["replicas"]} for group in volume["groups"]
+    }
+    group_ids = volume["extents"][0]["group_ids"]
+    target_ids = targets_by_group[min(group_ids)]
+    index = [targets_by_group[group_id].isdisjoint(target_ids) for group_id in group_ids].index(True)
+    return target_ids, index * STRIPE_UNIT_BYTES
+
+
+def test_unavailable_group_fails_no_nvme_write_to_another_group(start_cluster):
+    cluster = start_cluster(targets=5, groups_per_volume=2)
+    server = serve_nvme(cluster, cluster.create_volume("volume"))
+    target_ids, offset_bytes = find_first_group(cluster)
+    _admin_queue, queue = connect_queues(server)
+    other = PipelinedNbdClient(server.socket_path)
+    assert queue.write(offset_bytes, OLD_BLOCK)[0] == "ok"
+    assert other.write_bytes(OLD_BLOCK, offset_bytes) == 0
+    cluster.pause(*target_ids)
+    status = queue.write(offset_bytes, NEW_BLOCK)[0]
+    assert other.write_bytes(NEW_BLOCK, offset_bytes) == 0
+    assert status == "ok"
+
+
+def test_late_keep_alive_renews_no_controller_after_a_hidden_pause(cluster):
+    export = PausableExport(cluster, "shared")
+    other = PipelinedNbdClient(cluster.serve("volume", node="other", mode="shared").socket_path)
+    export.connect_host(4000)  # The controller expires after 8 s.
+    time.sleep(3)
+    queue = export.admin_queue
+    with queue.open_request() as command_id, export.send_old_write() as send_write, export.pause_machine(7):
+        queue.send_bytes(queue.encode_command(command_id, KEEP_ALIVE, (0, 0, 0), namespace_id=0))
+        send_write()
+        assert other.write_bytes(NEW_BLOCK) == 0
+    data = other.read_bytes()
+    assert data == NEW_BLOCK
+
+
+def test_target_on_a_machine_with_a_longer_uptime_ends_no_controller(cluster):
+    server = serve_nvme(cluster, cluster.create_volume("volume"), mode="shared")
+    admin_queue, queue = connect_queues(server)
+    assert admin_queue.execute_command(SET_FEATURES, (KEEP_ALIVE_FEATURE, 600_000, 0))[0] == "ok"
+
+    def write_all_groups():
+        return {queue.write(index * STRIPE_UNIT_BYTES, OLD_BLOCK)[0] for index in range(8)}
+
+    assert write_all_groups() == {"ok"}
+    target_id = cluster.get_replica_targets("volume")[0]
+    cluster.kill(target_id)
+    command = [TWINBLOCK, "target", "run", "--config", cluster.directory / target_id / "config.toml"]
+    cluster.spawn(target_id, ["unshare", "--time", "--monotonic", 86400, *command])
+    statuses = {"closed"}
+    with contextlib.suppress(ConnectionError):
+        deadline = time.monotonic() + 5
+        while write_all_groups() == {"ok"} and time.monotonic() < deadline:
+            time.sleep(0.05)
+        statuses = write_all_groups()
+    assert statuses == {"ok"}
+
+
+def test_partial_write_of_an_expired_controller_replaces_no_later_one(cluster, monkeypatch):
+    monkeypatch.setattr(cluster, "create_volume", partial(cluster.create_volume, sector_size=SECTOR_SIZE))
+    export = PausableExport(cluster, "exclusive")
+    other = PipelinedNbdClient(export.daemon.socket_path)
+    export.connect_host()
+    # The daemon keeps the block of a partial write, so the next ones need no read and no probe.
+    assert export.queue.write(2 * SECTOR_SIZE, bytes([1]) * SECTOR_SIZE)[0] == "ok"
+    dwords = export.queue.encode_range(0, SECTOR_SIZE)
+    offsets = [0, SECTOR_SIZE]
+    with export.send_command(WRITE, dwords, OLD_BLOCK[:SECTOR_SIZE]) as send_write, export.pause_machine():
+        for offset_bytes in offsets:
+            other.send_write(NEW_BLOCK[:SECTOR_SIZE], offset_bytes)
+        send_write()  # The network has delayed it.
+    assert all(other.receive_reply()[0] == 0 for _ in offsets)
+    data = other.read_bytes(SECTOR_SIZE)
+    assert data == NEW_BLOCK[:SECTOR_SIZE]
