@@ -22,6 +22,17 @@ class AutomaticSalvageTest : public EvictionFixture {
     EXPECT_EQ(std::ranges::count(status.problems(), pb::WAIT_CAUSE_RECOVERING, &pb::Problem::wait_cause), 1);
   }
 
+  Target& write_to_successor_alone() {
+    evict_replica(*first_);
+    Target& successor = get_replica_target(1);
+    fabric_.partition(writer_->process, second_->process);
+    fabric_.partition(successor.process, second_->process);
+    start_io(writer_->volume->write((kChunkCount - 1) * kChunkBytes, half_written_data_));
+    simulation_.run_for(50ms);
+    writer_->process.pause();
+    return successor;
+  }
+
   // The salvage cannot end, because its destination reaches only the manager.
   void start_stuck_salvage() {
     evict_replica(*first_);
@@ -34,6 +45,8 @@ class AutomaticSalvageTest : public EvictionFixture {
     simulation_.run_for(10s);
     ASSERT_TRUE(get_group().is_automatic_salvage());
   }
+
+  const Bytes half_written_data_ = make_bytes(0x77);
 };
 
 TEST_F(AutomaticSalvageTest, UsesAnEvictedReplicaThatHasRejoined) {
@@ -88,14 +101,7 @@ TEST_F(AutomaticSalvageTest, ReturnedMirrorNeedsNoSourceThatItCannotReach) {
 }
 
 TEST_F(AutomaticSalvageTest, ReturnedMirrorDisprovesACorruptWriteOfTheSuccessor) {
-  evict_replica(*first_);
-  Target& successor = get_replica_target(1);
-  fabric_.partition(writer_->process, second_->process);
-  fabric_.partition(successor.process, second_->process);
-  const Bytes data = make_bytes(0x77);
-  start_io(writer_->volume->write((kChunkCount - 1) * kChunkBytes, data));
-  simulation_.run_for(50ms);
-  writer_->process.pause();
+  Target& successor = write_to_successor_alone();
   damage_blocks(successor, 0x77);
   second_->shard.reset();
   for (Target& target : targets_) target.disk->faults = {};
@@ -108,14 +114,7 @@ TEST_F(AutomaticSalvageTest, ReturnedMirrorDisprovesACorruptWriteOfTheSuccessor)
 
 // Its drive may be full, and the group admits no discard until the salvage ends.
 TEST_F(AutomaticSalvageTest, ReturnedMirrorStoresNoUnacknowledgedWriteOfTheSuccessor) {
-  evict_replica(*first_);
-  Target& successor = get_replica_target(1);
-  fabric_.partition(writer_->process, second_->process);
-  fabric_.partition(successor.process, second_->process);
-  const Bytes data = make_bytes(0x77);
-  start_io(writer_->volume->write((kChunkCount - 1) * kChunkBytes, data));
-  simulation_.run_for(50ms);
-  writer_->process.pause();
+  Target& successor = write_to_successor_alone();
   second_->shard.reset();
   second_->disk->faults = {};
   fabric_.heal();
