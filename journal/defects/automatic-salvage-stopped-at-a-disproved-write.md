@@ -10,3 +10,4 @@ still found no source for the block, and the group stayed unavailable.
 **Fix.** A damaged, unsettled version counts as undecided if a complete source with a proof has a lower one (R4). It costs nothing.
 
 **Test.** `AutomaticSalvageTest.ReturnedMirrorDisprovesACorruptWriteOfTheSuccessor`.
+It fails without the fix.

@@ -10,3 +10,4 @@
 as soon as the block is repaired, overwritten or discarded. One optional field.
 
 **Test.** `test_drain_that_finds_a_damaged_last_copy_fails_and_ends_after_the_repair`.
+It fails without the fix.

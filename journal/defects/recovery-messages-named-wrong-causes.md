@@ -10,3 +10,4 @@
 | "an earlier salvage lost blocks" | An acceptance had restored them all. | Such an acceptance clears the volume's flag. |
 
 **Tests.** `HalfWriteTest.WaitForAnAbsentMirrorDoesNotSayThatDataIsLost` and `SalvageNamesNoVolumeWhoseLostBlocksWereAllAccepted`, for the first and last rows.
+Both fail without the fix.

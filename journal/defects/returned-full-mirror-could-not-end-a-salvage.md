@@ -11,3 +11,4 @@ and admitted no discard that could free any.
 whose write the successor may have. It costs nothing.
 
 **Test.** `AutomaticSalvageTest.ReturnedMirrorStoresNoUnacknowledgedWriteOfTheSuccessor`.
+It fails without the fix.

@@ -9,3 +9,4 @@
 **Cost.** That scan, at most twice a second.
 
 **Test.** `UnreadableBlockListTest.FullListTakesOnlyTheFirstBlockOfAnotherVolume`.
+It fails without the fix.
