@@ -48,6 +48,8 @@ class VolumeService {
   Task<Status> wait_for_new_groups(std::shared_ptr<Volume> volume);
   static Status check_deletion(const Volume& volume);
   void erase_volume(Volume& volume);
+  Result<std::shared_ptr<Volume>> find_volume_by_retained_name(const std::string& name,
+                                                               uint64_t expected_id) const;
   void store_name(Volume& volume, const std::string& name, uint32_t retention_seconds,
                   uint64_t idempotency_key);
   Task<Result<pb::AdminReply>> wait_for_stored_name(std::shared_ptr<Volume> volume);
