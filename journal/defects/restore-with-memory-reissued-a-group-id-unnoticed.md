@@ -1,0 +1,16 @@
+# A restore with memory reissued a group id unnoticed
+
+**Found by** an independent review by a model, by reading.
+
+**Symptom.** Machines that return from images with their memory show no reboot, so no ids are skipped. The records of a new group and of a lost one with its id then descended
+from each other. A recovery would take the replicas of one for former replicas of the other. The loss itself was not reproduced.
+
+**Cause.** A new group started a branch only after a recovery or a skip.
+
+**Fix.** Every group starts with one. Its id includes the manager's time in nanoseconds, because a restored manager repeats its fork id and its random numbers.
+
+**Cost.** About 15 bytes in each group record. If both histories have added groups with equal ids to one volume, `--set-aside` can need `--accept-mixed-volumes`.
+
+**Remainder.** The volume id is still issued again, which `KnownIssueOfMemoryRestores.VolumeIdIsNotIssuedAgain` shows. A recovery refuses two volumes with one id.
+
+**Test.** `MemoryRestoreTest.GroupsWithOneIdHaveDiverged`, which failed without the fix, and `GroupsOfOneTermStartWithDistinctBranches`.
