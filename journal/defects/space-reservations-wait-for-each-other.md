@@ -2,7 +2,7 @@
 
 **Found by** a tester, which is a model, on real processes. It was a regression of [C7](refused-write-stays-on-one-mirror.md).
 
-**Symptom.** Four nodes filled a group whose drives differed by 2 MiB. With no fault, their writes stalled for 3 to 10 s, and most got `EIO` instead of success or `ENOSPC`.
+**Symptom.** Four nodes filled a group whose drives differed by 2 MiB. With no fault, their writes stalled for 3 to 10 s, and most got `EIO` instead of success or `ENOSPC`. Shared attachments that waited under a block lock were fenced.
 
 **Cause.** Reservations were meant to be taken in the order of the drives' checksums. But a write skipped the first drive while its window had room, reserved on the second, and then found
 that window gone. It waited for the first drive while it held the second, and others did the opposite, until a reservation expired. A renewal was out of order too. My own load test had equal drives.
@@ -11,4 +11,4 @@ that window gone. It waited for the first drive while it held the second, and ot
 
 **Cost.** Such a write asks the later drives again.
 
-**Test.** `ReservationOrderTest`, which timed out before the fix.
+**Tests.** `ReservationOrderTest`, which timed out before the fix, and the tester's `test_writes_on_nearly_full_drives_succeed_or_get_no_space`.
