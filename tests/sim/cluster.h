@@ -131,7 +131,7 @@ class Cluster {
   Result<pb::AdminReply> show_volume(const std::string& name);
   // Waits until the probations of evicted drives and the blocks of pairs of targets have ended.
   Status wait_for_whole_pool();
-  // For a healed cluster. If it fails during such a probation or block, it is repeated after their end.
+  // For a healed cluster. If it fails beside such a drive or a nearly full one, it is repeated afterwards.
   Result<pb::AdminReply> create_volume(const std::string& name, uint64_t size_bytes);
   // Reads the metadata directly, which takes no virtual time.
   std::vector<pb::VolumeState> list_stored_volumes() const;

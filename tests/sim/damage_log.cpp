@@ -473,6 +473,11 @@ bool DamageLog::was_data_corrupted_with_log(const std::string& drive_uuid, const
   });
 }
 
+size_t DamageLog::count_corruptions_with_log(const BlockRange& block) const {
+  return std::ranges::count_if(events_,
+                               [&](const Event& event) { return event.corrupted_blocks.contains(block); });
+}
+
 bool DamageLog::was_map_corrupted(const std::string& drive_uuid, const BlockRange& block) const {
   return std::ranges::any_of(events_, [&](const Event& event) {
     return event.drive_uuid == drive_uuid && event.kind != DamageKind::kErasure &&

@@ -2,51 +2,73 @@
 
 #include <regex>
 
-#include "base/quoted_text.h"
 #include "protocol/group_record.h"
 
 namespace twinblock::sim {
 
-void DivergenceOracle::record_statement(const pb::ClusterStatus& status) {
+namespace {
+
+// One command ends the waits of all causes that yield the same value.
+pb::WaitCause get_command_cause(pb::WaitCause cause) {
+  if (cause == pb::WAIT_CAUSE_MOVED_DRIVE || cause == pb::WAIT_CAUSE_UNKNOWN_TAIL)
+    return pb::WAIT_CAUSE_UNPROVEN_REPLICA;
+  return cause == pb::WAIT_CAUSE_INCOMPLETE_RECOVERY ? pb::WAIT_CAUSE_NO_CURRENT_COPY : cause;
+}
+
+}  // namespace
+
+void DivergenceOracle::record_statement(const pb::ClusterStatus& status, pb::WaitCause cause) {
   const int64_t time_ns = context_.get_elapsed_time().count();
   for (const pb::Problem& problem : status.problems()) {
+    if (get_command_cause(problem.wait_cause()) != get_command_cause(cause)) continue;
     for (const uint32_t id : problem.group_ids()) last_statement_times_ns_[GroupId{id}] = time_ns;
-    // M2: a statement about the metadata covers all groups.
-    if (problem.wait_cause() != pb::WAIT_CAUSE_NO_TARGET_MAJORITY &&
-        problem.wait_cause() != pb::WAIT_CAUSE_RESTARTED_VOTERS)
-      continue;
-    for (const auto& [group_id, records] : damage_.get_committed_records())
-      last_statement_times_ns_[group_id] = time_ns;
   }
+  // M2: a statement about the metadata covers all groups.
+  if (cause != pb::WAIT_CAUSE_NO_TARGET_MAJORITY && cause != pb::WAIT_CAUSE_RESTARTED_VOTERS) return;
+  for (const auto& [group_id, records] : damage_.get_committed_records())
+    last_statement_times_ns_[group_id] = time_ns;
 }
 
 // A replica whose active epoch is older than the event has taken no part in it.
-bool DivergenceOracle::has_missed_fork(GroupId group_id, Epoch active_epoch) {
+bool DivergenceOracle::has_missed_fork(GroupId group_id, const DriveImage& image) {
+  const Epoch active_epoch = image.active_epochs.at(group_id);
   const int64_t epoch_ns = damage_.get_commit_time_ns(group_id, active_epoch);
   if (epoch_ns <= last_statement_times_ns_[group_id]) return true;
-  // Replaced metadata learns the last epoch from the drives, unless one is absent or damaged.
-  return (cluster_.has_forced_recovery || oracle_.has_missing_drive(group_id)) &&
+  // A forced recovery forks only a group whose later epoch it has not seen, or whose id it has reused.
+  const pb::GroupRecord record = damage_.get_stored_group(group_id).active();
+  const auto has_skipped_epoch = [&](const pb::EpochGap& gap) {
+    return Epoch{gap.first_epoch()} <= image.installed_epochs.at(group_id) || !gap.has_recovered_epochs();
+  };
+  const bool was_missed = cluster_.has_forced_recovery &&
+                          (std::ranges::any_of(record.skipped_epochs(), has_skipped_epoch) ||
+                           std::ranges::count(record.branches(), 0U, &pb::GroupBranch::parent_epoch) > 0);
+  // Otherwise replaced metadata learns the last epoch from the drives, unless one is damaged.
+  return (was_missed || oracle_.has_missing_drive(group_id)) &&
          (epoch_ns <= damage_.get_replacement_time_ns() ||
           context_.has_any_marked_since("manager_metadata_recovered", epoch_ns));
 }
 
-bool DivergenceOracle::explains_divergence(const pb::Problem& problem) {
-  std::set<GroupId> group_ids;
+void DivergenceOracle::check_deletions(const std::function<void()>& delete_replicas) {
+  // Only the deletion of a diverged replica names the replica's own epoch.
+  std::set<std::tuple<std::string, GroupId, Epoch>> unexplained_replicas;
   for (const TargetNode& target : cluster_.targets) {
     for (const std::shared_ptr<Disk>& disk : target.disks) {
-      if (problem.description().find(fmt::format("{} {}", target.get_name(), quote_text(disk->get_path()))) ==
-          std::string::npos)
-        continue;
-      bool is_explained = false;
-      for (const auto& [group_id, epoch] : damage_.get_image(*disk).active_epochs) {
-        if (!has_missed_fork(group_id, epoch)) continue;
-        group_ids.insert(group_id);
-        is_explained = true;
+      const DriveImage image = damage_.get_image(*disk);
+      for (const auto& [group_id, epoch] : image.installed_epochs) {
+        if (!has_missed_fork(group_id, image))
+          unexplained_replicas.emplace(damage_.get_drive_uuid(*disk), group_id, epoch);
       }
-      if (!is_explained) return false;
     }
   }
-  return group_ids.size() >= std::stoul(problem.description());
+  context_.replica_deletion_observer = [&](const pb::ReplicaDeletion& deletion) {
+    if (!unexplained_replicas.contains(
+            {deletion.drive_uuid(), GroupId{deletion.group_id()}, Epoch{deletion.epoch()}}))
+      return;
+    context_.report_violation(
+        "healing", "no fault or statement explains a diverged replica: " + deletion.ShortDebugString());
+  };
+  delete_replicas();
+  context_.replica_deletion_observer = nullptr;
 }
 
 bool check_deletion_refusal(RunContext& context, DamageLog& damage, const Status& status) {

@@ -11,14 +11,14 @@ class DivergenceOracle {
   DivergenceOracle(RunContext& context, Cluster& cluster, DamageLog& damage, LossOracle& oracle)
       : context_(context), cluster_(cluster), damage_(damage), oracle_(oracle) {}
 
-  // Call it before a salvage, acceptance or confirmation. One command may end all waits of `status`.
-  void record_statement(const pb::ClusterStatus& status);
-  // Whether each drive that `problem` names has missed an event that can fork one of its groups, and those
-  // are at least as many groups as it counts.
-  bool explains_divergence(const pb::Problem& problem);
+  // Call it before the salvage, acceptance or confirmation that ends the wait with `cause`.
+  void record_statement(const pb::ClusterStatus& status, pb::WaitCause cause);
+  // Runs `delete_replicas`. Each diverged replica that the manager deletes meanwhile must have missed an
+  // event that can fork its group.
+  void check_deletions(const std::function<void()>& delete_replicas);
 
  private:
-  bool has_missed_fork(GroupId group_id, Epoch active_epoch);
+  bool has_missed_fork(GroupId group_id, const DriveImage& image);
 
   RunContext& context_;
   Cluster& cluster_;

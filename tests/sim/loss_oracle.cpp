@@ -174,8 +174,9 @@ void LossOracle::record_blocks_corrupted_with_log(const pb::GroupRecord& record)
     };
     if (!record.replicas().empty() && std::ranges::all_of(record.replicas(), lacks_block)) {
       Corruption& corruption = blocks_corrupted_with_log_[block];
-      if (corruption.damage_count != damage_.get_damage_count())
-        corruption = {damage_.get_damage_count(), context_.get_elapsed_time().count()};
+      const size_t fault_count = damage_.count_corruptions_with_log(block);
+      if (corruption.fault_count != fault_count)
+        corruption = {fault_count, context_.get_elapsed_time().count()};
     }
   }
 }

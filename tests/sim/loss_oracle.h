@@ -80,7 +80,7 @@ class LossOracle {
     int64_t time_ns = 0;
   };
   struct Corruption {
-    size_t damage_count = 0;  // Of the damage log, at `start_ns`.
+    size_t fault_count = 0;  // Of those that had hit this block at `start_ns`.
     int64_t start_ns = 0;
     int64_t end_ns = history::kNever;  // When an in_sync replica was found to have the block intact.
   };

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "base/simulation_hooks.h"
+#include "protocol/target_control.pb.h"
 #include "sim/scenario.h"
 #include "sim_environment/simulation.h"
 #include "tools/history/recorded_attachment.h"
@@ -89,6 +90,7 @@ class RunContext final : public SimulationHooks, public history::Recorder {
   std::map<uint64_t, std::map<uint64_t, StoredAttachment>> stored_attachments;
   // By sender: the block locks that it has requested. Duration::max() until it sends the unlock.
   std::map<const Process*, std::map<std::pair<AttachmentId, LockId>, Duration>> unlock_times;
+  std::function<void(const pb::ReplicaDeletion&)> replica_deletion_observer;
   // Sees each data request other than a probe or settle, just before it is sent.
   std::function<void(const Process& source, const Process& destination)> request_observer;
 

@@ -60,7 +60,8 @@ class StoppedLockHolder final : public Extension {
     TaskScope update(holder.process);
     update.spawn(start_addition(*holder.attachment));
     auto& link = context_.trigger_links[to_integer(Trigger::kWrite)] = {};
-    simulation_.run_until([&] { return link.first == &holder.process; }, 10s);
+    if (!simulation_.run_until([&] { return link.first == &holder.process; }, 10s))
+      return {ErrorCode::kTimeout, "the holder sends no locked write"};
     spdlog::info("FAULT {} pauses with a lock", holder.process.get_name());
     holder.process.pause();
     const Duration start_time = context_.get_elapsed_time();

@@ -138,6 +138,8 @@ void WireMonitor::observe_control_message(const Process& destination, const pb::
   for (const pb::RepairRequest& repair : update.repairs())
     context_.fence_repair_epochs[{GroupId{repair.group_id()}, VolumeId{repair.volume_id()}}].insert(
         Epoch{repair.epoch()});
+  if (context_.replica_deletion_observer)
+    std::ranges::for_each(update.replica_deletions(), context_.replica_deletion_observer);
   if (!update.handovers().empty()) handover_successors_.insert(&destination);
   for (const pb::Handover& handover : message.target_update_result().completed_handovers())
     context_.completed_handovers.emplace(GroupId{handover.group_id()}, Epoch{handover.epoch()});
