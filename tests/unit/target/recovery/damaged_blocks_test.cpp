@@ -159,22 +159,65 @@ TEST_F(DamagedBlocksTest, InterruptedRejoinCopiesThePreviousContentOfATornBlock)
   expect_state(1, "a", {1});
 }
 
-TEST_F(DamagedBlocksTest, InterruptedCopyFetchesThePreviousContentOfAWriteTornAfterItsJoin) {
-  write({0}, make_write(1, make_version(make_token(Epoch{1}, 2), 0), 'p'));
-  write({1}, make_write(1, make_version(make_token(Epoch{1}, 2), 0), 'p'), false);
-  activate_epoch({{0}, {1, 2}});
-  write({0}, make_write(1, make_version(make_token(Epoch{2}, 1), 0), 't'), false);
-  tear_last_commit(0, 't');
-  activate_epoch({{0}, {1, 2}});
-  const auto original_latency = std::exchange(targets[0]->disks[0]->faults.latency, 2s);
-  permit_copy(1);
-  simulation.run_for(300ms);
-  targets[0]->disks[0]->faults.latency = original_latency;
-  activate_epoch({{0}, {1, 2}});  // Cancels the read of the previous content.
-  copy_replica(1);
-  expect_state(1, "torn", {1});
-  accept_torn_blocks({{1}});
-  expect_state(1, "p", {1});
+// The copy of a syncing replica races with R8, by which that replica disproves the write.
+class WriteTornAfterJoin final : public DamagedBlocksTest {
+ public:
+  static constexpr int kSeedCount = 100;
+
+  WriteTornAfterJoin(uint64_t seed, bool is_previous_write_settled) {
+    simulation.get_random() = Random(seed);
+    write({0}, make_write(1, make_version(make_token(Epoch{1}, 2), 0), 'p'));
+    write({1}, make_write(1, make_version(make_token(Epoch{1}, 2), 0), 'p'), is_previous_write_settled);
+    activate_epoch_without_route(0);  // Target 1 would otherwise find the settled copy of a hidden block.
+    write({0}, make_write(1, make_version(make_token(Epoch{2}, 1), 0), 't'), false);
+    tear_last_commit(0, 't');
+  }
+
+  void check_interrupted_copy() {
+    activate_epoch_without_route(1);  // For R8's request.
+    const auto original_latency = std::exchange(targets[0]->disks[0]->faults.latency, 2s);
+    permit_copy(1);
+    simulation.run_for(300ms);
+    targets[0]->disks[0]->faults.latency = original_latency;
+    activate_epoch({{0}, {1, 2}});  // Cancels the read of the previous content.
+    copy_replica(1);
+    expect_state(1, "torn", {1});
+    accept_torn_blocks({{1}});
+    expect_state(1, "p", {1});
+  }
+
+  void check_copy_after_rollback() {
+    activate_epoch({{0}, {1, 2}});
+    simulation.run_for(3s);
+    expect_state(1, "p", {0});
+    copy_replica(1);
+    expect_state(1, "p", {1});
+  }
+
+ private:
+  void TestBody() override {}
+
+  // The record has a wrong address for `target_index`, so the requests of the other target do not reach it.
+  void activate_epoch_without_route(int target_index) {
+    pb::RegisterShard& registration = targets[target_index]->registration;
+    const std::string address = std::exchange(*registration.mutable_address(), "target-2:2");
+    activate_epoch({{0}, {1, 2}});
+    registration.set_address(address);
+  }
+};
+
+TEST(WriteTornAfterJoinTest, InterruptedCopyFetchesThePreviousContent) {
+  for (int seed = 1; seed <= WriteTornAfterJoin::kSeedCount; ++seed) {
+    SCOPED_TRACE(seed);
+    WriteTornAfterJoin(seed, false).check_interrupted_copy();
+  }
+}
+
+TEST(WriteTornAfterJoinTest, RollbackBeforeTheCopyNeedsNoOperator) {
+  for (int seed = 1; seed <= WriteTornAfterJoin::kSeedCount; ++seed) {
+    SCOPED_TRACE(seed);
+    WriteTornAfterJoin(seed, true).check_copy_after_rollback();
+  }
 }
 
 TEST_F(DamagedBlocksTest, RejoinDoesNotRollBackTheTornFirstWriteOfABlock) {
