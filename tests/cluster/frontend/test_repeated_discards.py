@@ -28,5 +28,6 @@ def test_unconfirmed_discard_fails_no_second_repeat_after_the_resend_window(clus
         client.read_bytes()
         time.sleep(WINDOW_SECONDS / WINDOW_REQUEST_COUNT)
     error_number = overwrite_and_discard(client)
+    assert error_number in (0, errno.EIO)
     with expect_defect():
         assert error_number == 0

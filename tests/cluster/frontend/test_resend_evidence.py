@@ -77,6 +77,7 @@ def test_write_whose_reply_is_read_just_before_a_crash_can_be_repeated(daemon):
     daemon.process.kill()
     daemon.start()
     error_number = read_and_overwrite(daemon).write_bytes(OLD_BLOCK)
+    assert error_number in (0, errno.EIO)
     with expect_defect():
         assert error_number == 0
 
@@ -171,6 +172,7 @@ def test_successive_clients_of_nbdkit_can_restore_earlier_data(cluster, daemon):
     handle.shutdown()
     server.terminate()
     error_number = read_and_overwrite(daemon).write_bytes(OLD_BLOCK)
+    assert error_number in (0, errno.EIO)
     with expect_defect():
         assert error_number == 0
 

@@ -262,5 +262,8 @@ def test_cleanly_stopped_site_serves_after_a_reboot_without_one_target(start_clu
     start_processes(cluster, "manager-1", *target_ids)
     wait_for_running_targets(cluster, 2)
     result = attempt_read(open_node("reader"))
+    if result != OLD_BLOCK:
+        assert isinstance(result, str)
+        wait_for_status_text(cluster, "confirm-drives")
     with expect_defect():
         assert result == OLD_BLOCK

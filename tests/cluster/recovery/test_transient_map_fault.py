@@ -1,5 +1,7 @@
 """A map page of the last copy is corrupt for a while."""
 
+import contextlib
+
 import pytest
 
 from drive_support import find_offset, flip_bit, get_map_page_offset, read_block
@@ -161,8 +163,12 @@ def lose_pages_with_different_ranges(start_cluster, is_merged, has_successor=Fal
 def test_page_is_proven_together_with_the_history_of_a_successor(start_cluster):
     cluster, offsets = lose_pages_with_different_ranges(start_cluster, is_merged=False, has_successor=True)
     flip_bits(offsets["target-3"])
-    with expect_defect():
+    with contextlib.suppress(AssertionError):
         wait_until(lambda: "lost_blocks" not in get_problems(cluster), "the restored blocks", 4)
+    problems = get_problems(cluster)
+    assert "groups_unavailable" not in problems
+    with expect_defect():
+        assert "lost_blocks" not in problems
 
 
 @pytest.mark.parametrize("is_merged", [True, False], ids=["merge", "map_repair"])

@@ -70,5 +70,8 @@ def test_rebooted_mirrors_need_no_confirmation_once_their_last_commits_are_reada
         lambda: all("has restored commit" in cluster.read_log(target_id) for target_id in target_ids),
         "the restored commits",
     )
+    is_healthy = cluster.run("cluster", "wait", timeout=5, check=False).returncode == 0
+    if not is_healthy:
+        wait_for_problem(cluster, wait_cause="unknown_tail")
     with expect_defect():
-        cluster.wait_until_healthy(timeout_seconds=5)
+        assert is_healthy

@@ -151,8 +151,9 @@ TEST_F(ExhaustedZonesTest, UnreadableBlocksLeaveSpaceForOverwritesOnAFullDrive) 
 using KnownIssueOfConvertedZones = ConvertedZonesTest;
 
 TEST_F(KnownIssueOfConvertedZones, UnreadableBlocksLeaveSpaceForOverwritesOnAFullDrive) {
-  const bool is_written = overwrite_intact_blocks(11).is_ok();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_written), "is_written");
+  const ErrorCode code = overwrite_intact_blocks(11).get_code();
+  ASSERT_TRUE(code == ErrorCode::kOk || code == ErrorCode::kNoSpace);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(code, ErrorCode::kOk), "code");
 }
 
 TEST(DamagedSlots, MassCorruptionLeavesSpaceForOverwritesOnAFullDrive) {
