@@ -29,15 +29,25 @@ therefore belong to no volume: they are moved by checkpoints and checked, but ne
 | It fenced and restarted targets on any request. | Only after a failed attach or detach; the restart only with a pending recovery. | `--set-aside` is refused for an ended attachment. | N = 63 |
 | It passed `--accept-mixed-volumes` if the cluster had two groups. | Only if each named volume has several. | The refusal names a volume of one group. | N = 3 |
 | It passed `--accept-data-loss` on any request, and the operator always did. | Only after a refusal that the drive images or the targets' incarnations confirm. | Every deletion is refused. | N = 181 |
-| The operator deleted any diverged replica after any replaced metadata or statement. | Each named drive must have missed such an event of one of its groups. | A replica that a complete recovery has left behind diverges. | N = 17 |
+| The operator deleted any diverged replica after any replaced metadata or statement. | Each replica that the manager deletes on the wire must have missed such an event of its own group. | A replica that a complete recovery has left behind diverges. | N = 28 |
 | No seed refused the removal of the IOPS limit any more. | The fault `refused_limit_removal`, which needs a retry and its effect. | No retry. | Seed 3 |
 | The service check waited 10 s after any stop of a client. | 2 s, and only if the wire shows a lock. The fault `stopped_lock_holder` measures the revocation itself. | The holder must be silent for 3 s. | N = 2 |
 | Any earlier attachment excused the failure of a resend. | Only one that the metadata listed after the write began. | A peer that has detached still counts. | N = 510 |
-| A block that was corrupted together with the log excused failed partial writes for the rest of the run. | Until an `in_sync` replica has it intact, or a write of the whole block is acknowledged. | Not shown yet. | |
+| A block that was corrupted together with the log excused failed partial writes for the rest of the run. | Until an `in_sync` replica has it intact, or a write of the whole block is acknowledged. | A temporary fault corrupts a block and both superblocks, and every later partial write of that block fails. | N = 12 D, which passes with the former excuse |
 | `r11_kept_versions` and `r11_mirrored_writes` were exempt from `--check-rules`. | They are disabled together. | That is the mutation. | Seed 38, G4 |
 | The operator accepted the wait `recovering` without a bound, and acted beside it. | It acts only after it, and 20 s in one epoch are a violation. | A merge starts after 30 s. | N = 3 |
 | `StoreSpaceProperty` resent any foreground write without a limit. | Only an unsettled one, for the 2 s in which the store expects a settle. | Writes are refused for 5 s. | The first run |
 | A failed independent run left no files, and its rebuild step had no limit. | Records and logs go to `build/independent-failures`. The step may take 45 s; it took under 12 s on a busy machine. | A limit of 0 s. | The step fails, and 50 files are kept. |
+
+[A review](review-of-strict-checks.md) found four of these too weak. The rows for diverged replicas and for partial writes show the second form, and
+`stopped_lock_holder` now fails if its holder sends no write. The converted blocks still belong to no volume. The operator deleted no diverged replica in
+19,000 counted seeds, so only the mutation has run that check; `forked_group` covers true divergences.
+
+**`InterruptedCopyFetchesThePreviousContent`** passed only with its one sequence of jitter. Wrong guess: the race is R8's request alone. With that request held, 4 of 100 sequences
+still failed: the syncing replica had found the settled copy of its hidden block at its join, and then disproved the torn write itself. `WriteTornAfterJoinTest` holds both
+requests and expects `torn` and then the previous content for 100 seeds. A second test expects the previous content at once in the other order.
+
+**Expected failures.** Eleven now assert their own symptom outside the expectation: `EIO`, `kTimeout`, `kNoSpace`, the wait's cause, or a maximum duration.
 
 The earlier [`failover` run](independent-check.md#a-paused-client-that-had-exited) stays untraced, because its files are gone.
 
@@ -51,4 +61,16 @@ The earlier [`failover` run](independent-check.md#a-paused-client-that-had-exite
 | N = 2876 and five others | startup | Mistake of the new fault. The status still showed the drives of a target that had lost power. | The run waits 2 s. |
 | N = 4476 | healing | The same cause, inferred from the trace: a target was still disconnected when the cluster was bootstrapped, and later could not vote. | The same. |
 | N = 1842 | G4 | Mistake of the oracle. An automatic salvage had committed its serving epoch, the metadata was lost before any replica activated it, and the other source was destroyed. The oracle still took that epoch's member for a complete replica. | It ignores an epoch that neither a replica nor the metadata has. |
-| N = 100082 D | healing | Product bug. An unacknowledged write rotted on a `syncing` replica, and the automatic salvage did not end although the complete replica had returned. | open |
+| N = 100082 D | healing | Product bug. An unacknowledged write rotted on a `syncing` replica, and the automatic salvage did not end although the complete replica had returned. | open at b46db680; not replayed since |
+| 21899 | healing | Product bug, at d3780fe9 and also without these changes. After a partition, an automatic salvage needed space on the full drive of the returned complete replica. | The seed passes at c9257e35. |
+| N = 4002976 | healing | Product bug. The status advises a salvage for a group whose only volume is deleted and retained, and the salvage refuses that name. | open at c9257e35 |
+| N = 4013613 | continuity | Product bug, which the former check excused. The manager did not tell a node that its last peer had detached, so the resend of a write from 0.8 s later got `EIO`. | open at c9257e35 |
+| N = 4016789 | L9 | Mistake of the new check. A drive was 98% full, probably with the volume that the previous check had just deleted, so no volume could be created. | The creation is repeated once no drive is nearly full. |
+
+## Batches
+
+| Code | Seeds | Of those with `--destroy-data` | Failures |
+|---|---|---|---|
+| The first drafts | 27,000 | 8,000 | 9 |
+| 21fdea18, with the checks above | 39,053 | 15,567 | None |
+| c9257e35 | 32,610 | 14,374 | 3 |
