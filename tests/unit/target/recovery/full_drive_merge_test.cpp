@@ -291,6 +291,10 @@ TEST_F(KnownIssueOfFullMirrors, MergeCompletesIfAllDiscardsDiffer) {
   fill_with_different_discards();
   activate_epoch({{0}, {1}}, pb::GROUP_PHASE_MERGING);
   const bool is_merged = wait_for_copy(0, 20s) || wait_for_copy(1, 1s);
+  for (const int index : {0, 1}) {
+    const auto& copies = targets[index]->heartbeat.copies();
+    ASSERT_TRUE(is_merged || (copies.size() == 1 && copies[0].out_of_space_epoch() == record.epoch()));
+  }
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_merged), "is_merged");
 }
 
