@@ -47,7 +47,7 @@ therefore belong to no volume: they are moved by checkpoints and checked, but ne
 still failed: the syncing replica had found the settled copy of its hidden block at its join, and then disproved the torn write itself. `WriteTornAfterJoinTest` holds both
 requests and expects `torn` and then the previous content for 100 seeds. A second test expects the previous content at once in the other order.
 
-**Expected failures.** Eleven now assert their own symptom outside the expectation: `EIO`, `kTimeout`, `kNoSpace`, the wait's cause, or a maximum duration.
+**Expected failures.** Ten now assert their own symptom outside the expectation: `EIO`, `kTimeout`, `kNoSpace`, the wait's cause, or a maximum duration.
 
 The earlier [`failover` run](independent-check.md#a-paused-client-that-had-exited) stays untraced, because its files are gone.
 
