@@ -1,11 +1,25 @@
 #include "frontend/daemon/restriction_backup.h"
 
+#include <google/protobuf/io/coded_stream.h>
+#include <google/protobuf/io/zero_copy_stream_impl_lite.h>
 #include <spdlog/spdlog.h>
 
 namespace twinblock {
 namespace {
 
 constexpr Duration kRetryDelay = 1s;
+
+// By default, the order of a map's entries depends on its address, so a simulated run would not repeat.
+std::string serialize_in_key_order(const pb::DaemonState& state) {
+  std::string bytes;
+  {
+    google::protobuf::io::StringOutputStream stream(&bytes);
+    google::protobuf::io::CodedOutputStream output(&stream);
+    output.SetSerializationDeterministic(true);
+    state.SerializeToCodedStream(&output);
+  }
+  return bytes;
+}
 
 }  // namespace
 
@@ -100,7 +114,7 @@ Task<Status> RestrictionBackup::store_record() {
     pb::DaemonState state = encode_restrictions(content.restrictions);
     state.set_boot_id(platform_.get_boot_id());
     state.set_state_id(content.state_id);
-    record.set_value(state.SerializeAsString());
+    record.set_value(serialize_in_key_order(state));
     record.mutable_attachment_ids()->Assign(content.attachment_ids.begin(), content.attachment_ids.end());
   }
   stored_content_.reset();
