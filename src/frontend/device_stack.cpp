@@ -2,14 +2,46 @@
 
 #include <fcntl.h>
 #include <linux/fs.h>
+#include <mntent.h>
 #include <sys/ioctl.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <fstream>
+#include <memory>
 
 #include "base/file_descriptor.h"
 
 namespace twinblock {
+namespace {
+
+// Empty unless the device belongs to a mounted Btrfs.
+std::vector<std::string> list_btrfs_members(const std::string& device_name) {
+  for (const std::string& uuid : list_entry_names("/sys/fs/btrfs")) {
+    std::vector<std::string> names = list_entry_names("/sys/fs/btrfs/" + uuid + "/devices");
+    if (std::ranges::count(names, device_name) > 0) return names;
+  }
+  return {};
+}
+
+// BLKFLSBUF does not reach Btrfs, and sync() waits for each earlier file system, which may be stalled.
+Status sync_btrfs(const std::string& device_name) {
+  const std::vector<std::string> member_names = list_btrfs_members(device_name);
+  if (member_names.empty()) return {};
+  const std::unique_ptr<FILE, int (*)(FILE*)> mounts(setmntent("/proc/self/mounts", "re"), endmntent);
+  while (const mntent* mount = mounts ? getmntent(mounts.get()) : nullptr) {
+    if (std::string_view(mount->mnt_type) != "btrfs") continue;
+    std::error_code error;
+    const std::string source_name = std::filesystem::canonical(mount->mnt_fsname, error).filename();
+    if (std::ranges::count(member_names, source_name) == 0) continue;
+    const FileDescriptor directory(open(mount->mnt_dir, O_RDONLY | O_CLOEXEC));
+    if (!directory.is_valid() || syncfs(directory.get()) != 0)
+      return make_system_error(errno, std::string("sync ") + mount->mnt_dir);
+  }
+  return {};
+}
+
+}  // namespace
 
 std::string read_attribute(const std::filesystem::path& path) {
   std::string value;
@@ -45,6 +77,7 @@ Status flush_device_stack(const std::string& device_name) {
   for (const std::string& name : upper_names) {
     if (Status upper_status = flush_device_stack(name); status.is_ok()) status = std::move(upper_status);
   }
+  if (Status btrfs_status = sync_btrfs(device_name); status.is_ok()) status = std::move(btrfs_status);
   const std::string path = "/dev/" + device_name;
   const FileDescriptor device(open(path.c_str(), O_RDONLY | O_CLOEXEC));
   // The paths of a multipath NVMe namespace have no device file.

@@ -62,11 +62,14 @@ def unpack_kernel(package: str, module_names: list[str], output_directory: Path)
         staging.rename(output_directory)
 
 
-def build_guest_image(output_directory: Path, kernel_version: str) -> GuestImage:
+def build_guest_image(
+    output_directory: Path, kernel_version: str, extra_modules: tuple[str, ...] = ()
+) -> GuestImage:
     cache_directory = get_cache_directory()
     cache_directory.mkdir(parents=True, exist_ok=True)
     package = find_kernel_package(kernel_version)
     module_names = [name for name in KERNEL_MODULES if (kernel_version, name) != ("6.1", "ublk_drv")]
+    module_names += extra_modules
     kernel_directory = cache_directory / f"{package}-{zlib.crc32(str(module_names).encode()):08x}"
     with open(cache_directory / "lock", "w") as lock_file:
         fcntl.flock(lock_file, fcntl.LOCK_EX)

@@ -30,7 +30,8 @@ std::vector<pb::DeviceCall> make_flush_calls(const LocalEndpoints& endpoints) {
   for (const std::string& name : list_entry_names("/sys/block")) {
     if (may_use_endpoint(name, endpoints)) calls.emplace_back().set_flushed_device_name(name);
   }
-  // For the file systems that their device does not lead to, such as Btrfs, or an image in a file.
+  // For the file systems that their device does not lead to, such as an image in a file, or
+  // Btrfs in another mount namespace.
   if (!calls.empty()) calls.emplace_back().set_sync_file_systems(true);
   return calls;
 }
