@@ -7,6 +7,7 @@
 **Cause.** The probe that such a write waits for went to one group, and needed all its replicas.
 
 **Fix.** The reply of any target to a later token, lock or probe request suffices. After 50 ms without one, all groups are probed.
+At first an export that had resumed without a manager skipped this check, because its wrapper did not forward the new call. `test_hidden_pause.py` has that case.
 
 **Cost.** The tester measured a median of 1.53 ms instead of 0.19 ms for two hosts that write in turn through one export, in one run on a busy machine. That remains.
 

@@ -48,6 +48,9 @@ class PendingAttachment final : public Attachment {
   Duration get_hidden_pause() const override {
     return resolved_ ? resolved_->get_hidden_pause() : Duration();
   }
+  TimePoint get_pause_check_time() const override {
+    return resolved_ ? resolved_->get_pause_check_time() : TimePoint::min();
+  }
   void probe_next_group() override {
     if (resolved_) resolved_->probe_next_group();
   }

@@ -2,6 +2,9 @@
 
 import struct
 
+import pytest
+
+from harness.machine import wait_until
 from hidden_pause_support import PausableExport
 from pipelined_nbd_support import BLOCK_SIZE, NEW_BLOCK, OLD_BLOCK, PipelinedNbdClient
 
@@ -18,8 +21,17 @@ def test_write_of_an_expired_controller_does_not_replace_that_of_another_node(cl
     assert other.read_bytes() == NEW_BLOCK
 
 
-def test_write_of_an_expired_controller_does_not_replace_that_of_another_client(cluster):
+@pytest.mark.parametrize("resumes_without_manager", [False, True])
+def test_write_of_an_expired_controller_does_not_replace_that_of_another_client(
+    cluster, resumes_without_manager
+):
     export = PausableExport(cluster, "exclusive")
+    if resumes_without_manager:
+        manager_ids = cluster.list_process_ids("manager")
+        cluster.pause(*manager_ids)
+        export.daemon.restart("crash")
+        cluster.resume(*manager_ids)
+        wait_until(lambda: export.daemon.get_exports()["volume"]["state"] == "ok", "the export to resume")
     other = PipelinedNbdClient(export.daemon.socket_path)
     export.connect_host()
     with export.send_old_write() as send_write, export.pause_machine():
