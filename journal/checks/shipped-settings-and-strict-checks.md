@@ -66,6 +66,7 @@ The earlier [`failover` run](independent-check.md#a-paused-client-that-had-exite
 | N = 4002976 | healing | Product bug. The status advises a salvage for a group whose only volume is deleted and retained, and the salvage refuses that name. | open at c9257e35 |
 | N = 4013613 | continuity | Product bug, which the former check excused. The manager did not tell a node that its last peer had detached, so the resend of a write from 0.8 s later got `EIO`. | open at c9257e35 |
 | N = 4016789 | L9 | Mistake of the new check. A drive was 98% full, probably with the volume that the previous check had just deleted, so no volume could be created. | The creation is repeated once no drive is nearly full. |
+| N = 6500953 D | continuity | Mistake of the new check. Two other attachments were writing, but it took their absence from replaced metadata for their end. | Only a commit that removes an attachment ends it. |
 
 ## Batches
 

@@ -57,6 +57,7 @@ inline constexpr size_t kTriggerCount = 9;
 struct StoredAttachment {
   std::string node_name;
   std::set<uint64_t> concurrent_ids;  // Of the attachments that one commit has listed beside it.
+  int64_t listing_ns = 0;             // Of the last commit that has listed it.
   int64_t end_ns = history::kNever;   // Of the commit that has removed it.
 };
 
