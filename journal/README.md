@@ -111,12 +111,14 @@ One file for each design decision, with its options, figures and failed attempts
 
 One file for each defect, or for a component with its earlier defects: symptom, cause, fix and test.
 
+- [An NVMe Preempt ran after its host had abandoned it](defects/abandoned-preempt-ran-late.md)
 - [An acceptance skipped an acknowledged write that it had](defects/acceptance-skipped-resent-write.md)
 - [An addition that had timed out changed a later write](defects/addition-after-error.md)
 - [An addition took effect after its fence](defects/addition-after-fence.md)
 - [An addition took effect after its node was preempted](defects/addition-after-preemption.md)
 - [An addition that followed a write of its counter was lost](defects/addition-after-reset.md)
 - [Combining additions livelocked on a healthy cluster](defects/addition-livelock.md)
+- [`drive add A B` could not be repeated after B had failed](defects/addition-of-several-drives-could-not-be-repeated.md)
 - [A planned layout change made additions add twice](defects/addition-repeated-by-epoch-change.md)
 - [Steady additions never succeeded again after an outage](defects/additions-after-outage.md)
 - [The upgrade of the targets made the additions of 1.2.0 nodes time out](defects/additions-of-previous-nodes.md)
@@ -129,6 +131,7 @@ One file for each defect, or for a component with its earlier defects: symptom, 
 - [The loss of a mirror needed an operator after an evicted replica had rejoined](defects/automatic-salvage-ignored-rejoined-replica.md)
 - [A stuck automatic salvage ignored the returned mirror](defects/automatic-salvage-ignored-returned-mirror.md)
 - [A move off a nearly full drive needed an operator after one fault](defects/automatic-salvage-refused-full-drive.md)
+- [An automatic salvage waited for an operator although the complete replica had returned](defects/automatic-salvage-stopped-at-a-disproved-write.md)
 - [Small block status requests stalled the reads of other groups](defects/block-status-stalled-reads-of-other-groups.md)
 - [A blocked rebuild did not continue on a new drive of the same target](defects/blocked-rebuild-ignored-a-new-drive.md)
 - [A rebuild without a majority was shown as running](defects/blocked-rebuild-shown-as-running.md)
@@ -136,17 +139,24 @@ One file for each defect, or for a component with its earlier defects: symptom, 
 - [Each cycle of create, `--copies 3` and delete added groups permanently](defects/changed-copy-counts-added-groups.md)
 - [The chosen history got the volume record of the other](defects/chosen-history-got-the-record-of-the-other.md)
 - [Defects: the client and the library](defects/client.md)
+- [NVMe writes to healthy groups waited for an unavailable one](defects/clock-query-waited-for-an-unavailable-group.md)
 - [Two commit options returned old data where the defaults did not](defects/commit-options-returned-old-data.md)
 - [Concurrent requests were granted more third copies than fit](defects/concurrent-third-copies-exceeded-the-pool.md)
 - [Copies of encrypted drives were not detected as clones](defects/copies-of-encrypted-drives-were-not-detected.md)
 - [A crash during a stalled attach blocked the detach](defects/crash-during-a-stalled-attach-blocked-the-detach.md)
 - [A crash in a checkpoint made the store overwrite acknowledged blocks](defects/crash-in-a-checkpoint-overwrote-acknowledged-blocks.md)
+- [A crash lost the audit entry of an acknowledged change](defects/crash-lost-the-audit-entry-of-an-acknowledged-change.md)
 - [Nodes and targets died on a processor without PCLMULQDQ](defects/crc64-without-pclmulqdq.md)
+- [A damaged map page lost writes that the `syncing` replica had](defects/damaged-page-lost-writes-of-the-replacement.md)
+- [A damaged watermark let a restored mirror undo an acknowledged write](defects/damaged-watermark-lets-a-restored-mirror-undo-a-write.md)
 - [The dashboard's two-minute peak covered only the time since the page opened](defects/dashboard-peak-claims-two-minutes.md)
 - [The page of a dead target listed no volume](defects/dead-target-lists-no-volume.md)
 - [A detach after a rename aborted the daemon](defects/detach-after-a-rename-aborted-the-daemon.md)
 - [A detach deadlocked behind a request of the caller's own queue](defects/detach-behind-queue.md)
 - [A drain was refused in a mostly empty pool with one target in a second rack](defects/drain-refused-beside-a-small-rack.md)
+- [A drain that found a damaged last copy waited without end](defects/drain-that-found-damage-never-ended.md)
+- [A drive that fails every IO was reported as hung](defects/drive-that-fails-every-io-was-reported-as-hung.md)
+- [A leader of release 1.2.0 purged a recovered deletion](defects/earlier-leader-purged-a-recovered-deletion.md)
 - [An encrypted drive stayed failed after it had reconnected](defects/encrypted-drive-stayed-failed-after-a-reconnect.md)
 - [An encrypted replacement refused equal paths](defects/encrypted-replacement-refused-equal-paths.md)
 - [An encrypted replacement skipped the new drive](defects/encrypted-replacement-skipped-the-new-drive.md)
@@ -155,96 +165,163 @@ One file for each defect, or for a component with its earlier defects: symptom, 
 - [An encrypting format refused ordinary devices](defects/encrypting-format-refused-ordinary-devices.md)
 - [Every program died in its first handshake if the kernel had disabled AVX](defects/encryption-without-avx.md)
 - [An epoch change after a probation ended the automatic salvage](defects/epoch-change-ended-handover.md)
+- [Equal resends timed out behind each other](defects/equal-resends-timed-out-behind-each-other.md)
+- [`replace-etcd-member` refused a corrected peer URL](defects/etcd-replacement-refused-a-corrected-peer-url.md)
 - [A standby under an exclusive-access reservation refused its intact volume](defects/excluded-standby-refused-intact-volume.md)
+- [`--exec` for a stopped target cancelled its planned stop](defects/exec-for-a-stopped-target-cancelled-its-stop.md)
 - [Refusals of an expired credential were not audited](defects/expired-credential-not-audited.md)
+- [An export that was upgraded by a crash lost its name at a power loss](defects/export-upgraded-by-a-crash-lost-its-name.md)
 - [A failed export reached no problem or alert](defects/failed-export-reached-no-problem-or-alert.md)
 - [A fenced NBD client wrote again after a rename and a planned restart](defects/fenced-client-wrote-after-a-rename-and-a-restart.md)
 - [The test of the shard balance failed in one of 13 runs](defects/flaky-shard-balance-test.md)
 - [A forced format erased a serving encrypted drive](defects/forced-format-erased-a-serving-encrypted-drive.md)
 - [A forced format erased the last copy of an unknown volume](defects/forced-format-erased-an-unknown-volume.md)
+- [A forced format missed an encrypted drive whose header it misread](defects/forced-format-missed-a-drive-with-a-misread-luks-header.md)
 - [A forced metadata recovery failed and hid its reply](defects/forced-recovery-hid-its-reply.md)
+- [Blocks were listed as lost although a former replica behind a failed link had them](defects/former-replica-behind-a-failed-link-repaired-nothing.md)
+- [A former replica forgot the record of an epoch with one replica](defects/former-replica-forgot-the-last-record.md)
 - [Defects: front ends and the node daemon](defects/front-end.md)
 - [Full mirrors waited for each other's settles](defects/full-mirrors-waited-for-each-others-settles.md)
 - [Full mirrors were healthy although blocks had one copy](defects/full-mirrors-were-healthy-with-one-copy.md)
 - [A rejoin on a full file system stayed blocked beside a drive with space](defects/full-rejoin-ignored-former-replacement.md)
 - [A backlog of handshakes fenced running nodes](defects/handshake-backlog-fenced-running-nodes.md)
 - [A hung encrypted drive blocked the start of its target](defects/hung-encrypted-drive-blocked-the-start-of-its-target.md)
+- [An idle attachment was fenced after a cut below its fence timeout](defects/idle-attachment-fenced-after-shorter-cut.md)
 - [An idle queue fenced its attachment despite a raised fence timeout](defects/idle-queue-fence-timeout.md)
+- [The fence of a metadata recovery failed a valid resend](defects/incomplete-fence-failed-a-resend.md)
 - [An interrupted format left a small drive unusable](defects/interrupted-format-left-a-small-drive-unusable.md)
+- [An interrupted map repair on full drives waited for an operator](defects/interrupted-map-repair-changes-its-destination.md)
 - [An interrupted rename did not continue](defects/interrupted-rename-did-not-continue.md)
+- [An interrupted `cluster restart` could not be repeated](defects/interrupted-rolling-restart-could-not-be-repeated.md)
+- [After a daemon crash, IO had no timeout until a manager answered](defects/io-had-no-timeout-without-a-manager.md)
 - [The key of a serving drive was destroyed](defects/key-of-a-serving-drive-was-destroyed.md)
+- [A discard of a very large shared volume timed out without a fault](defects/large-discard-timed-out.md)
 - [Large requests waited for the lock of another block](defects/large-io-behind-block-lock.md)
 - [With hundreds of large requests pending, none completed](defects/large-request-backlog.md)
 - [A list of volumes above 64 MiB was resent until the timeout](defects/large-volume-list-was-resent-for-ever.md)
 - [An encrypted drive that appeared late never opened](defects/late-encrypted-drive-never-opened.md)
+- [A late HTTP retry reverted a later change](defects/late-http-retry-reverted-a-later-change.md)
+- [A late Keep Alive renewed a controller after a pause of the machine](defects/late-keep-alive-renewed-after-a-hidden-pause.md)
 - [libcryptsetup broke the JSON output](defects/libcryptsetup-broke-json-output.md)
 - [A libnbd proxy that listened after its connect counted as a direct client](defects/libnbd-proxy-that-listened-late-counted-as-a-client.md)
+- [A libnbd proxy that served its client through pipes counted as a direct client](defects/libnbd-proxy-with-pipes-counted-as-a-client.md)
+- [A write record of Linux expired while its host was away](defects/linux-record-expired-while-its-host-was-away.md)
 - [A move within a target of release 1.1.0 gave up a copy that it could not recover](defects/local-move-on-earlier-release.md)
 - [A move within a target removed the only data of omitted blocks](defects/local-move-removed-only-data.md)
+- [A local `cluster restart` ended the etcd quorum beside a learner](defects/local-restart-ended-the-etcd-quorum-beside-a-learner.md)
+- [After the loss of a daemon's files, an old NBD client reached the new export](defects/lost-state-directory-let-an-old-client-write.md)
+- [A lower copy count deleted the only intact copy of some blocks](defects/lower-copy-count-deleted-only-copy.md)
 - [A lower fence timeout fenced a silent node](defects/lower-fence-timeout-fenced-a-silent-node.md)
 - [Defects: placement and failure detection](defects/manager.md)
+- [A map repair lost intact blocks after the reboot of a replacement](defects/map-repair-ignored-a-rebooted-replacement.md)
 - [A cut of most nodes fenced them before contact returned](defects/mass-silence-fenced-before-contact-returned.md)
 - [Mirrors that restarted while their link was down merged for ever](defects/merge-of-disconnected-mirrors-never-ended.md)
+- [The merge of full mirrors waited for discards that were never acknowledged](defects/merge-waits-for-unacknowledged-discards.md)
+- [A merged partial write did not wait for its guard](defects/merged-partial-write-skipped-its-guard.md)
 - [Defects: metadata and elections](defects/metadata.md)
 - [A mistyped address discarded the dashboard's token](defects/mistyped-address-discards-token.md)
 - [A move dropped its healthy source after the mirror's eviction](defects/move-dropped-source-beside-evicted-mirror.md)
 - [A move put all three copies of a group in one of two racks](defects/move-put-three-copies-in-one-rack.md)
+- [The move of a group with omitted data restarted forever](defects/move-with-omitted-data-restarts.md)
 - [Replicas that had moved within their targets looked rolled back](defects/moved-replicas-looked-rolled-back.md)
+- [A target that had moved to another machine ended remote NVMe controllers](defects/moved-target-ended-nvme-controllers.md)
+- [`nbd-client -nonetlink` counted as nbdkit after the upgrade from 1.1.0](defects/nbd-client-without-netlink-counted-as-nbdkit.md)
+- [A new NBD request inherited the wait of a write that a planned restart had held](defects/new-request-inherited-the-wait-of-a-held-write.md)
 - [New volumes got both copies in one rack after the other rack's outage](defects/new-volume-in-one-rack.md)
 - [No lock was revoked for 10 s after a pause of the manager](defects/no-lock-revocation-after-a-manager-pause.md)
 - [The fence of a node skipped retained volumes](defects/node-fence-skipped-retained-volumes.md)
-- [Three open losses around a write that reached one replica](defects/open-half-write-recovery.md)
+- [The bytes of a node's record made simulated runs differ](defects/node-record-made-simulated-runs-differ.md)
+- [A daemon did not store its NBD names again after a metadata recovery](defects/node-record-was-not-restored-after-a-recovery.md)
+- [An NVMe write started after its controller had expired in a pause of the daemon's machine](defects/nvme-write-started-after-a-pause-of-the-machine.md)
 - [The OpenAPI document referred to a schema that it lacked](defects/openapi-reference-without-schema.md)
 - [Defects: commands, the API and configuration](defects/operations.md)
 - [A restarted target did not rejoin the groups of a thin volume](defects/original-of-thin-volume-did-not-rejoin.md)
+- [A reservation command that four later ones overtook ran twice](defects/overtaken-reservation-command-ran-twice.md)
+- [Overwrites failed once new data had filled the file system under a sparse drive](defects/overwrites-fail-on-a-full-file-system.md)
+- [The package's removal was accepted whenever the daemon did not answer](defects/package-removal-ignored-a-daemon-that-did-not-answer.md)
 - [The package's removal took the devices from under mounted file systems](defects/package-removal-took-devices-from-mounted-file-systems.md)
 - [A revocation by name missed a credential that was issued after a short write](defects/partial-line-of-issued-credentials.md)
+- [A planned stop ended the majority beside two dead targets](defects/planned-stop-ended-the-majority-beside-dead-targets.md)
 - [Defects: addresses, resource limits and etcd](defects/platform.md)
+- [A poweroff during a reload or a start of the daemon did not unmount](defects/poweroff-during-a-reload-did-not-unmount.md)
 - [A clean poweroff lost the recent files of a mounted volume](defects/poweroff-lost-the-files-of-a-mounted-volume.md)
 - [A probation copied all groups of a target to one of its drives](defects/probation-copied-groups-to-one-drive.md)
 - [An update protected a volume that was then purged](defects/protected-volume-was-purged.md)
+- [A provisioner could remove the protection of a volume](defects/provisioner-could-remove-a-protection.md)
 - [A queue's write outlasted the detach during an outage](defects/queue-write-outlasts-detach.md)
+- [A read of a refused overwrite made a salvage lose its blocks](defects/read-of-refused-write-spoils-a-salvage.md)
 - [A dry run of a rebalance crashed every manager](defects/rebalance-dry-run-crashed-managers.md)
 - [A rebalance spread one affinity over all targets](defects/rebalance-spread-an-affinity.md)
+- [The recorder overwrote an application after a metadata recovery](defects/recorder-overwrote-an-application-after-a-metadata-recovery.md)
 - [The recorder overwrote the data of an application](defects/recorder-overwrote-application-data.md)
+- [A refused recovery advised to start a running target](defects/recovery-advised-to-start-a-running-target.md)
+- [A recovery awaited a removed and revoked target](defects/recovery-awaited-a-removed-and-revoked-target.md)
 - [A metadata recovery gave an attached volume's name to a deleted one](defects/recovery-gave-a-name-to-a-deleted-volume.md)
 - [A metadata recovery gave two volumes one name](defects/recovery-gave-two-volumes-one-name.md)
 - [A metadata recovery lost a setting that equalled an earlier value](defects/recovery-lost-a-reverted-setting.md)
+- [Four messages of recovery named a wrong cause](defects/recovery-messages-named-wrong-causes.md)
+- [A second recovery reverted a change of an earlier leader](defects/recovery-reverted-a-change-of-an-earlier-leader.md)
 - [A complete metadata recovery undid an undelete](defects/recovery-undid-an-undelete.md)
 - [Defects: rejoin, repair and salvage](defects/recovery.md)
 - [One refused attach of a reader failed its other attaches](defects/refused-attach-fails-other-calls.md)
 - [A refused update kept the space of its resize](defects/refused-update-kept-the-space-of-its-resize.md)
+- [A write that a full drive refused stayed on its mirrors](defects/refused-write-stays-on-one-mirror.md)
+- [A refused write made its blocks unreadable after a power loss](defects/refused-write-tears-after-a-power-loss.md)
+- [A relay forwarded an original after its resend and a later write](defects/relay-forwarded-an-original-after-its-resend.md)
 - [A relayed reader reached another volume after a reboot](defects/relayed-reader-reached-another-volume-after-a-reboot.md)
 - [A relayed resend after a reboot replaced newer data](defects/relayed-resend-after-a-reboot-replaced-newer-data.md)
+- [A reload took a link to an open drive for another drive](defects/reload-took-a-link-for-another-drive.md)
 - [The removal of a hung encrypted drive blocked](defects/removal-of-a-hung-encrypted-drive-blocked.md)
 - [The repair of lost marks made unwritten blocks unacceptable](defects/repaired-marks-lost-unwritten-blocks.md)
 - [A repeated `volume apply` reported a change that no drive had](defects/repeated-apply-reported-an-unstored-change.md)
 - [A repeated drive removal skipped the reload](defects/repeated-drive-removal-skipped-the-reload.md)
+- [A repeated `drive replace` did not recognize its own drive](defects/repeated-drive-replacement-did-not-recognize-its-drive.md)
+- [One writer's unsettled overwrites made another volume's write fail with "no space"](defects/replaced-versions-fail-new-writes.md)
 - [A resend from a deep queue, or beside an open connection, replaced newer data](defects/resend-from-a-deep-queue-replaced-newer-data.md)
+- [A resend from behind a relay that had buffered over 512 replies replaced newer data](defects/resend-from-behind-a-buffering-relay-replaced-newer-data.md)
 - [A resend behind a half-open relay missed its unparsed original](defects/resend-missed-an-unparsed-original.md)
 - [A restart copied a target's groups to the drive of its first shard](defects/restart-copied-groups-to-another-shard.md)
+- [`target restart` ended the last copy on a silent target](defects/restart-ended-the-last-copy-on-a-silent-target.md)
 - [A restart in a rejoin made unwritten blocks unacceptable](defects/restart-in-rejoin-lost-unwritten-blocks.md)
+- [A restart made a corrupt, unread write tear its block](defects/restart-tore-a-block-with-an-unread-corrupt-write.md)
 - [A restart without the socket file replayed a write from before a fence](defects/restart-without-the-socket-replayed-a-fenced-write.md)
+- [A restore with memory reissued a group id unnoticed](defects/restore-with-memory-reissued-a-group-id-unnoticed.md)
+- [Restored members served old data before a former replica returned with the write](defects/restored-members-ignored-a-late-former-replica.md)
+- [A retained volume could not be salvaged](defects/retained-volume-could-not-be-salvaged.md)
 - [Retained volumes were counted, but not listed](defects/retained-volumes-missing-from-lists.md)
 - [A retention ended while the undelete was refused](defects/retention-ended-while-undelete-was-refused.md)
 - [A retried HTTP deletion destroyed a newer volume](defects/retried-http-deletion-destroyed-a-newer-volume.md)
+- [The retries of a valid write behind nbdkit never succeeded](defects/retries-behind-nbdkit-never-succeeded.md)
+- [A returned mirror with a full drive could not end an automatic salvage](defects/returned-full-mirror-could-not-end-a-salvage.md)
 - [A target that returned during its rebuild widened a stripe permanently](defects/returning-target-widened-a-stripe.md)
+- [Revocations were not saved beside a read-only credential](defects/revocations-were-not-saved-beside-a-read-only-credential.md)
+- [`cluster restart` left no manager that could lead](defects/rolling-restart-left-no-manager-that-could-lead.md)
 - [A salvage listed intact blocks as lost](defects/salvage-listed-intact-blocks-as-lost.md)
+- [A salvage marked a block as lost that was intact below a fenced write](defects/salvage-lost-the-content-below-a-fenced-write.md)
+- [A salvage lost the writes that a replacement had received before its restart](defects/salvage-lost-writes-from-before-a-rejoin.md)
 - [Sector writes to a shared volume starved the other volumes of a drive](defects/sector-writes-starve-volumes.md)
+- [Steady sector writes of one block never succeeded again after an outage](defects/sector-writes-timed-out-after-outage.md)
 - [A server aborted at the thread limit](defects/server-aborted-at-the-thread-limit.md)
+- [A cut of the nodes for about a second evicted a healthy target](defects/short-cut-of-nodes-evicted-target.md)
 - [A queue's last slow request was omitted, and later had a wrong age](defects/slow-request-of-idle-queue.md)
 - [Slow requests followed a name, not its volume](defects/slow-requests-follow-the-name.md)
 - [Small discards timed out behind the large writes of other groups](defects/small-requests-behind-other-group.md)
 - [Small discards made large requests time out](defects/small-requests-starve-large.md)
 - [A socket-activated proxy counted as a direct client](defects/socket-activated-proxy-counted-as-a-client.md)
+- [Space reservations waited for each other](defects/space-reservations-wait-for-each-other.md)
+- [A stalled client held the IO of all exports for 15 s in a planned restart](defects/stalled-client-delayed-all-exports-in-a-restart.md)
 - [The status hid a node's evidence that the copies were outdated](defects/status-hid-later-epoch-of-node.md)
 - [The health was `degraded` while a salvage waited for a majority](defects/status-hid-salvage-without-majority.md)
+- [The status advised a backup for a block that an excluded replica had intact](defects/status-omitted-an-excluded-replica.md)
+- [A stop did not flush Btrfs beside a stalled file system](defects/stop-did-not-flush-btrfs-beside-a-stalled-file-system.md)
+- [A stop during a restart or a start skipped the flush of a mounted volume](defects/stop-during-a-restart-skipped-the-flush.md)
 - [Defects: the block store](defects/store.md)
 - [A superseded locked write failed after its lock was revoked](defects/superseded-write-of-revoked-lock.md)
 - [Defects: the target and its drives](defects/target.md)
 - [Defects: the test tools](defects/tests.md)
 - [Third copies used up the rebuild reserve](defects/third-copies-used-the-rebuild-reserve.md)
 - [Two exports shared one file of write records](defects/two-exports-shared-one-file-of-write-records.md)
+- [`drive unlock` opened a copy of an encrypted drive](defects/unlock-opened-a-copy-of-an-encrypted-drive.md)
 - [A replica that no node reached stayed in its group](defects/unreachable-replica-stayed-in-overcommitted-pool.md)
 - [A volume with an unreadable block was listed as degraded](defects/unreadable-volume-listed-as-degraded.md)
 - [After a leader change, an unavailable volume used 0 bytes](defects/unreported-volume-listed-as-empty.md)
@@ -252,8 +329,12 @@ One file for each defect, or for a component with its earlier defects: symptom, 
 - [The upgrade from 1.1.0 took the empty NBD name from a running export](defects/upgrade-took-the-empty-name-from-a-running-export.md)
 - [An upgraded export without a relay lost its name at a power loss](defects/upgraded-export-lost-its-name-at-a-power-loss.md)
 - [A kernel nbd-client counted as nbdkit after the upgrade from 1.1.0](defects/upgraded-nbd-client-counted-as-nbdkit.md)
+- [A valid write fails because it equals an unconfirmed one](defects/valid-repeats-fail-as-resends.md)
 - [A volume's page showed another volume after a rename](defects/volume-page-follows-the-name.md)
+- [A volume with unreadable blocks was not shown as unavailable](defects/volume-with-unreadable-blocks-shown-as-degraded.md)
 - [A write to a volume that had just grown returned OUT_OF_RANGE and took effect in part](defects/write-after-resize.md)
+- [A write record expired before a resend from behind nbdkit](defects/write-record-expired-behind-nbdkit.md)
+- [The write window of an idle sparse drive ignored other files](defects/write-window-of-an-idle-sparse-drive-is-stale.md)
 
 ## Checks
 
@@ -261,12 +342,15 @@ Reviews, simulator searches and measurements, with what they found.
 
 - [Review of the checks that changed for 1.2.0](checks/changed-checks-1.2.0.md)
 - [Review of the checks that changed with the sector log](checks/changed-checks-sector-log.md)
+- [Checked exclusions](checks/checked-exclusions.md)
+- [Sixteen contradictions in the manual of 1.2.0](checks/contradictions-of-the-manual.md)
 - [What the fixes after 1.2.0 cost on the IO path](checks/cost-of-the-fixes.md)
 - [Independent check of direct slots, lock revocation and unmerged snapshots](checks/direct-slots-and-snapshots.md)
 - [Eight million writes per second on separate machines](checks/eight-million-writes.md)
 - [Review of the checks' exemptions](checks/exemption-review.md)
 - [The search for a clean million seeds](checks/failing-seeds.md)
 - [Independent check of drive format 3, salvage and the upgrade from 1.1.0](checks/format-3-and-salvage.md)
+- [Full drives: corrupt mirrors, concurrent writers and the loss of a target](checks/full-drives.md)
 - [Independent check](checks/independent-check.md)
 - [The known losses of release 1.1.0, and their tests](checks/losses-of-1.1.0.md)
 - [The manual, followed by a new reader](checks/manual-by-a-new-reader.md)
@@ -275,3 +359,5 @@ Reviews, simulator searches and measurements, with what they found.
 - [Independent check of release 1.2.0](checks/release-1.2.0.md)
 - [How release 1.0.0 was measured](checks/release-measurements.md)
 - [Review of the first release](checks/release-review.md)
+- [Review of the checks that were made strict](checks/review-of-strict-checks.md)
+- [The shipped settings in the simulator, and checks that had been weakened](checks/shipped-settings-and-strict-checks.md)

@@ -18,7 +18,8 @@ would then fail writes while the managers are down (G7). Adopting the write afte
 **Cost.** One query for each writing node and group, and two metadata writes, when a replica leaves. An operator is needed if a target is lost permanently, and all members
 lose power within that second, or while a writer's node has been absent and unfenced ever since. That harmless history equals the faulty one.
 
-The simulator met that wait in 7 of 2,000 seeds with `--destroy-data`. Its oracle now accepts it if a listed replica is destroyed and no member has a witness.
+The simulator met that wait in 7 of 2,000 seeds with `--destroy-data`. Those seeds fail. An oracle that trusted the manager's list accepted them, and was
+removed, because it could not notice a list that never ends.
 
 **Tests.** `HalfWriteTest.RestoredMembersTakeAResentWriteFromAFormerReplicaThatReturnsLate`, which was an expected failure,
 `PowerLossAfterTheLossOfATargetNeedsNoOperatorOnceTheWriterHasResent` and `RebootedMembersAwaitTheFormerReplicaWhileTheWriterMayResend`.

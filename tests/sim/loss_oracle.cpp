@@ -414,15 +414,8 @@ bool LossOracle::may_wait(GroupId group_id) {
   const auto has_hidden_map_damage = [&](const pb::Replica& replica) {
     return damage_.was_map_corrupted_under_torn_block(group_id, replica.drive_uuid());
   };
-  // E6: until the writers have answered, the merge also needs the replicas that have left.
-  const pb::ResendSources sources = damage_.get_stored_group(group_id).resend_sources();
-  const bool lacks_resend_source =
-      std::ranges::any_of(list_past_replicas(group_id), [&](const pb::Replica& replica) {
-        return std::ranges::count(sources.drive_uuids(), replica.drive_uuid()) > 0 &&
-               is_missing(group_id, replica);
-      });
   const bool can_all_merge =
-      !may_be_clones && !lacks_resend_source && std::ranges::none_of(replicas, has_hidden_map_damage) &&
+      !may_be_clones && std::ranges::none_of(replicas, has_hidden_map_damage) &&
       std::ranges::all_of(replicas, std::bind_front(&LossOracle::can_merge, this, group_id));
   return !replicas.empty() && std::ranges::none_of(replicas, [&](const pb::Replica& replica) {
     return is_in_sync(replica) && is_complete(group_id, replica) && !has_hidden_map_damage(replica) &&
