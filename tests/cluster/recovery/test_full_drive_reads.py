@@ -7,6 +7,7 @@ import pytest
 
 from drive_support import link_blank_drive
 from frontend_support import connect_nbd
+from harness.known_issue import expect_defect, known_issue
 from harness.machine import TWINBLOCK, wait_until
 from harness.media import erase_cluster
 from harness.releases import PREVIOUS_TWINBLOCK, needs_previous_release
@@ -123,12 +124,27 @@ def test_fence_completes_between_cut_mirrors_of_which_one_is_full(start_cluster,
     check_pattern(handle, "data", WRITTEN_BYTES)
 
 
-def test_refused_write_is_readable_beside_a_remaining_writer(start_cluster):
-    cluster, server, handle = fill_smaller_mirror(start_cluster, TWINBLOCK, mode="shared")
+def read_beside_a_remaining_writer(start_cluster, writer_path):
+    """Returns the cluster, and the error number of a read of the refused range."""
+    cluster, server, handle = fill_smaller_mirror(start_cluster, writer_path, mode="shared")
     other_handle = connect_nbd(cluster.serve("data", mode="shared").get_uri())
     write_pattern(other_handle, "data", MIB)
     handle.shutdown()
     assert server.terminate() == 0
-    error_number = get_error_number(lambda: list_applied_blocks(other_handle))
+    return cluster, get_error_number(lambda: list_applied_blocks(other_handle))
+
+
+def test_refused_write_is_readable_beside_a_remaining_writer(start_cluster):
+    cluster, error_number = read_beside_a_remaining_writer(start_cluster, TWINBLOCK)
     assert error_number == 0
     cluster.verify_volume("data")
+
+
+# In about 1% of runs, target-1 keeps no more of the write than fits in the reserve of target-2.
+@known_issue("an earlier node's refused write is not reverted beside another writer", is_strict=False)
+@needs_previous_release
+def test_refused_write_of_an_earlier_node_is_readable_beside_a_remaining_writer(start_cluster):
+    _, error_number = read_beside_a_remaining_writer(start_cluster, PREVIOUS_TWINBLOCK)
+    assert error_number in (0, errno.ENOSPC)
+    with expect_defect():
+        assert error_number == 0
