@@ -101,13 +101,19 @@ void plan_merge(EpochDraft& draft, const std::vector<const ReplicaAssignment*>& 
       std::ranges::any_of(in_sync_assignments, [&](const ReplicaAssignment* assignment) {
         return get_trust(draft.group, *assignment) == Trust::kInMerge;
       });
+  // M6: a merge on a confirmation leaves an omitted member diverged, and a map repair could not use it then.
+  const bool has_witness = std::ranges::any_of(in_sync_assignments, [&](const ReplicaAssignment* assignment) {
+    return is_witnessed(*assignment->drive, get_serving_incarnation(draft.group, *assignment));
+  });
+  const auto can_merge_with = [&](const Drive& drive) {
+    return !has_witness || (drive.availability >= Availability::kQuarantined && draft.can_add(drive));
+  };
   for (const ReplicaAssignment* assignment : draft.current_assignments) {
     if (!assignment->is_merge_source() || !assignment->drive->is_reachable()) continue;
     if (get_trust(draft.group, *assignment) != Trust::kNone) {
       if (needs_every_source) draft.add_replica(*assignment->drive, pb::REPLICA_STATE_IN_SYNC);
-    } else if (needs_every_source || (is_proven(draft.group, *assignment) &&
-                                      assignment->drive->availability >= Availability::kQuarantined &&
-                                      draft.can_add(*assignment->drive))) {
+    } else if (needs_every_source ||
+               (is_proven(draft.group, *assignment) && can_merge_with(*assignment->drive))) {
       if (is_rule_enabled(ProtocolRule::kE4MergeSyncing))
         draft.add_replica(*assignment->drive, pb::REPLICA_STATE_SYNCING);
     }
