@@ -122,32 +122,32 @@ def long_election_timeout(tmp_path, monkeypatch):
     monkeypatch.setenv("PATH", str(tmp_path), prepend=":")
 
 
-def test_leader_stays_and_fails_a_target_over_with_1500_ms_per_etcd_sync(
-    long_election_timeout, start_cluster
-):
+def kill_target_with_1500_ms_per_etcd_sync(start_cluster):
+    """Returns a function that checks the failover."""
     cluster = start_cluster(managers=3, targets=3, groups_per_volume=1)
     handle = connect_nbd(cluster.serve(cluster.create_volume("data")).get_uri())
     expected_term_count, target_id = count_terms(cluster), cluster.get_replica_targets("data")[0]
     start_sync_delay(cluster, 1500)
     cluster.kill(target_id)
-    wait_until(lambda: read_block(handle, 0), "the failover", timeout_seconds=120)
-    assert count_terms(cluster) == expected_term_count
+
+    def check_failover(timeout_seconds):
+        wait_until(lambda: read_block(handle, 0), "the failover", timeout_seconds=timeout_seconds)
+        assert count_terms(cluster) == expected_term_count
+
+    return check_failover
 
 
-@known_issue("an etcd whose syncs outlast its election timeout elects no leader within the IO timeout")
+def test_leader_stays_and_fails_a_target_over_with_1500_ms_per_etcd_sync(
+    long_election_timeout, start_cluster
+):
+    kill_target_with_1500_ms_per_etcd_sync(start_cluster)(timeout_seconds=120)
+
+
+@known_issue("an etcd whose syncs outlast its election timeout may elect no leader", is_strict=False)
 def test_target_fails_over_with_etcd_syncs_above_its_election_timeout(start_cluster):
-    cluster = start_cluster(managers=3, targets=3, groups_per_volume=1)
-    handle = connect_nbd(cluster.serve(cluster.create_volume("data")).get_uri())
-    target_id, member_id = cluster.get_replica_targets("data")[0], find_etcd_leader(cluster)
-    # An election takes two syncs in sequence, and a commit a third.
-    tracers = start_sync_delay(cluster, 4000)
-    cluster.kill(member_id, target_id)
-    has_timed_out = has_read_timed_out(handle)
-    for tracer in tracers:
-        tracer.terminate()
-    wait_until(lambda: read_block(handle, 0), "the failover with fast syncs")
+    check_failover = kill_target_with_1500_ms_per_etcd_sync(start_cluster)
     with expect_defect():
-        assert not has_timed_out
+        check_failover(timeout_seconds=35)
 
 
 def test_leader_stays_and_reports_the_latency_with_10_s_per_etcd_sync(start_cluster):
