@@ -421,8 +421,9 @@ Result<bool> stop_target(AdminSession& session, const MaintenanceOptions& option
       TWINBLOCK_RETURN_IF_ERROR(resume_on_failure(session, before, stop_processes({*local}, SIGINT)));
     return local.has_value();
   }
-  // Its server may be switched off.
-  if (before.addresses().empty() && before.cause() == pb::PROBLEM_CAUSE_PLANNED_STOP) return true;
+  // Its server may be switched off. An earlier leader reports neither the host nor a silence.
+  const bool has_exited = before.addresses().empty() && !before.last_host().empty() && !before.is_silent();
+  if (has_exited && before.cause() == pb::PROBLEM_CAUSE_PLANNED_STOP) return true;
   TWINBLOCK_RETURN_IF_ERROR(resume_on_failure(
       session, before, run_shell_command(session, options.shell_command, describe_target(before))));
   TWINBLOCK_RETURN_IF_ERROR(resume_on_failure(
