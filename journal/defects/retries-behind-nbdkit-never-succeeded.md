@@ -8,6 +8,6 @@
 
 **Fix.** A record renews a window only once. And a client that resends does so first, so these records no longer apply after a session's first write that repeats none.
 
-**Cost.** A client with over 512 requests outstanding behind a relay must resend before any new write.
+**Cost.** A client with over 512 requests outstanding behind a relay must resend before any new write, and in its original order: the resend of a write that never arrived looks new. A tester found that, and `test_resend_from_a_deep_queue_replaces_no_later_write` is its expected failure.
 
 **Test.** `tests/cluster/frontend/test_repeat_behind_nbdkit.py`, which the tester saw fail, and `RelayedQueueTest`.

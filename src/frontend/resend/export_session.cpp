@@ -302,6 +302,8 @@ void ExportSession::save_state(pb::SessionState& state) const {
     state.mutable_emulator_arguments()->Assign(arguments.begin(), arguments.end());
     state.set_is_peer_kind_final(peer_process_->is_kind_final());
   }
+  state.mutable_overtaken_write_ids()->Assign(overtaken_write_ids_.begin(), overtaken_write_ids_.end());
+  state.set_new_write_count(new_write_count_);
   state.set_session_number(session_number_);
   state.set_opened_session_count(export_->opened_session_count_);
   for (const WriteTable::EntryList* entries : {&relayed_writes_, &answered_writes_, &held_writes_}) {
@@ -317,6 +319,9 @@ void ExportSession::restore_state(const pb::SessionState& state) {
   export_->opened_session_count_ = std::max(export_->opened_session_count_, state.opened_session_count()) + 1;
   if (state.session_number() != 0) session_number_ = state.session_number();
   access_generation_ = state.access_generation();
+  overtaken_write_ids_.assign(state.overtaken_write_ids().begin(), state.overtaken_write_ids().end());
+  // A session of an earlier release is not new either.
+  new_write_count_ = state.has_new_write_count() ? state.new_write_count() : queue_depth_;
   ignores_delivery_ |= state.reuses_cookies() && !trusts_delivery();
   if (may_resend_on_other_session()) remaining_resend_time_ = kOpenSessionResendTime;
   ++reply_count_;
