@@ -63,10 +63,13 @@ The earlier [`failover` run](independent-check.md#a-paused-client-that-had-exite
 | N = 1842 | G4 | Mistake of the oracle. An automatic salvage had committed its serving epoch, the metadata was lost before any replica activated it, and the other source was destroyed. The oracle still took that epoch's member for a complete replica. | It ignores an epoch that neither a replica nor the metadata has. |
 | N = 100082 D | healing | Product bug. An unacknowledged write rotted on a `syncing` replica, and the automatic salvage did not end although the complete replica had returned. | open at b46db680; not replayed since |
 | 21899 | healing | Product bug, at d3780fe9 and also without these changes. After a partition, an automatic salvage needed space on the full drive of the returned complete replica. | The seed passes at c9257e35. |
-| N = 4002976 | healing | Product bug. The status advises a salvage for a group whose only volume is deleted and retained, and the salvage refuses that name. | open at c9257e35 |
+| N = 4002976, 6011522 | healing | Product bug. The status advises a salvage for a group whose only volume is deleted and retained, and the salvage refuses that name. | Fixed by "Salvage a retained volume by its listed name"; not replayed. |
 | N = 4013613 | continuity | Product bug, which the former check excused. The manager did not tell a node that its last peer had detached, so the resend of a write from 0.8 s later got `EIO`. | open at c9257e35 |
 | N = 4016789 | L9 | Mistake of the new check. A drive was 98% full, probably with the volume that the previous check had just deleted, so no volume could be created. | The creation is repeated once no drive is nearly full. |
-| N = 6500953 D | continuity | Mistake of the new check. Two other attachments were writing, but it took their absence from replaced metadata for their end. | Only a commit that removes an attachment ends it. |
+| N = 6500953 D, 6020256 | continuity | Mistake of the new check. Two other attachments were writing, but it took their absence from replaced metadata for their end. | Only a commit that removes an attachment ends it. Not replayed: the runs had changed. |
+| N = 6013752 | determinism | Product bug. A daemon serialized a map of its node record in an order that depended on addresses. | Fixed by a deterministic serialization; not replayed. |
+| N = 6020074 | healing | After a forced recovery, the next one asked for `--set-aside` for a group with two histories. The simulated operator cannot choose one. Whether both had writes is not traced. | open at 5868a084 |
+| N = 6510992 D | G4 | Product bug, a loss. Two blocks rotted on the only `in_sync` replica. A former replica rejoined, could not repair the first, and was displaced by another drive of its target. That copy found the second block damaged. The manager then deleted the former replica, which had not read its own copy. By the code, it had been marked as superfluous. | open at 5868a084 |
 
 ## Batches
 
@@ -75,3 +78,4 @@ The earlier [`failover` run](independent-check.md#a-paused-client-that-had-exite
 | The first drafts | 27,000 | 8,000 | 9 |
 | 21fdea18, with the checks above | 39,053 | 15,567 | None |
 | c9257e35 | 32,610 | 14,374 | 3 |
+| 5868a084, with the second form of the checks | 40,781 | 13,954 | 6 |
