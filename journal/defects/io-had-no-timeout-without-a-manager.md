@@ -17,6 +17,7 @@ anyway loses its device after those 2 s.
 The state has one more field, the volume's size, and a resize saves it.
 
 **Not fixed.** `detach` and a planned restart are refused until a manager answers. IO still waits without a timeout if the state is that of an earlier release or cannot be saved,
+for a shared export [after a planned restart](preempted-write-landed-while-a-manager-was-late.md),
 and on the sockets if the command line adds a volume or changes a mode.
 
 **Tests.** In `tests/cluster/frontend/test_resume_faults.py`, `test_io_after_a_crash_without_a_manager_ends_within_its_timeout`, which was an expected failure, and the three after it.

@@ -61,7 +61,7 @@ Duration HeldRequests::get_used_time(const ByteRange& range, Duration wait_time)
   Duration max_time = get_expiry_delay(attachment_.get_io_timeout()) - kMinRemainingTime;
   if (attachment_wait_start_) {
     const Duration process_age = environment_.get_time() - *attachment_wait_start_;
-    if (process_age < kMaxReconnectTime) wait_time += process_age;
+    if (is_planned_restart_ ? wait_time > 0s : process_age < kMaxReconnectTime) wait_time += process_age;
     // It is positive, so that one timeout covers the wait for the attachment and the IO.
     return std::max<Duration>(std::min(wait_time, max_time), 1ns);
   }

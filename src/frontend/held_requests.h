@@ -30,8 +30,12 @@ class HeldRequests {
   void restore_state(pb::ExportRecord& record);
   // Returns how long a request of add_request() has waited, or 0.
   Duration take_wait_time(const ByteRange& range);
-  // While it is set, the export has no attachment, for which it has waited since `start_time`.
-  void set_attachment_wait(std::optional<TimePoint> start_time) { attachment_wait_start_ = start_time; }
+  // Between these two, the export has no attachment, for which it has waited since `start_time`.
+  void begin_attachment_wait(TimePoint start_time, bool is_planned_restart) {
+    attachment_wait_start_ = start_time;
+    is_planned_restart_ = is_planned_restart;
+  }
+  void end_attachment_wait() { attachment_wait_start_.reset(); }
   // Returns the part of `wait_time` that counts. Precondition: the volume contains `range`.
   Duration get_used_time(const ByteRange& range, Duration wait_time) const;
 
@@ -49,6 +53,7 @@ class HeldRequests {
   std::multimap<std::pair<uint64_t, uint64_t>, Duration> wait_times_;  // By offset and size.
   TimePoint reissue_deadline_ = kNoDeadline;
   std::optional<TimePoint> attachment_wait_start_;
+  bool is_planned_restart_ = false;
 };
 
 }  // namespace twinblock

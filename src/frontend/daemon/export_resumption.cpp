@@ -225,6 +225,8 @@ Task<> ExportRegistry::resume_without_attachment(Entry& entry, bool is_planned_r
     if ((co_await save_state_in_batch()).is_ok()) std::ignore = co_await close_frontends(entry);
     co_return;
   }
+  // F7: only the manager knows whether a shared export is preempted, and a command is bound at its arrival.
+  if (entry.record.mode() == pb::ATTACHMENT_MODE_SHARED) co_return;
   // Earlier releases saved no size. A device without a saved index is new, so it has no user.
   if (entry.record.volume_size_bytes() == 0 || (entry.device != nullptr && !entry.device->get_index()))
     co_return;
@@ -232,7 +234,7 @@ Task<> ExportRegistry::resume_without_attachment(Entry& entry, bool is_planned_r
   auto* pending_attachment = static_cast<PendingAttachment*>(attachment.get());
   if (!create_export(entry, attachment, false).is_ok()) co_return;
   entry.pending_attachment = pending_attachment;
-  entry.exported->get_held_requests().set_attachment_wait(start_time);
+  entry.exported->get_held_requests().begin_attachment_wait(start_time, is_planned_restart);
   if (!(co_await save_state_in_batch()).is_ok()) co_return;
   if (entry.device != nullptr) {
     early.device_status = co_await entry.device->recover(entry.exported, is_planned_restart);
@@ -266,9 +268,7 @@ Task<Result<std::unique_ptr<Attachment>>> ExportRegistry::request_attachment(con
 }
 
 void ExportRegistry::resolve_attachment(Entry& entry, std::unique_ptr<Attachment> attachment) {
-  if (const Status status = check_ublk_access(entry.record, *attachment); !status.is_ok())
-    entry.exported->fail(status.get_message());
-  entry.exported->get_held_requests().set_attachment_wait(std::nullopt);
+  entry.exported->get_held_requests().end_attachment_wait();
   std::exchange(entry.pending_attachment, nullptr)->resolve(std::move(attachment));
 }
 
