@@ -22,6 +22,13 @@ std::vector<const pb::UnreadableBlocks*> list_member_reports(const Group& group)
   return reports;
 }
 
+uint32_t count_unreadable_blocks(const Group& group) {
+  uint32_t block_count = 0;
+  for (const pb::UnreadableBlocks* report : list_member_reports(group))
+    block_count = std::max(block_count, report->block_count());
+  return block_count;
+}
+
 // A copy transfers the previous content of a torn block, but not the bytes of another damaged one.
 bool lists_damaged_data(const pb::UnreadableBlocks* report) {
   return report->block_count() == 0 || report->block_count() > report->torn_block_count();
@@ -68,7 +75,8 @@ std::map<GroupId, const pb::UnreadableBlocks*> list_unreadable_blocks(const Clus
 }
 
 bool may_hold_unreadable_blocks(const Group& group, const ReplicaAssignment& assignment) {
-  return !(group.is_eligible(assignment) && assignment.is_running()) && !assignment.is_superfluous &&
+  return !(group.is_eligible(assignment) && assignment.is_running()) &&
+         (!assignment.is_superfluous || count_unreadable_blocks(group) > assignment.searched_block_count) &&
          (has_unreadable_blocks(group) || may_hold_lost_versions(group, assignment)) &&
          is_rule_enabled(ProtocolRule::kR8FormerReplicas);
 }
@@ -142,13 +150,16 @@ void update_superfluous_flag(const Group& group, ReplicaAssignment& assignment, 
         group.assignments,
         [&](const ReplicaAssignment& member) { return member.is_running() && excludes_drive(member); });
   } else if (group.is_eligible(assignment) && assignment.is_running()) {
-    // A displaced member returns once, because the copy to its successor can find more damage.
-    assignment.is_superfluous = std::ranges::count(next.replicas(), pb::REPLICA_STATE_IN_SYNC,
-                                                   &pb::Replica::state) >= group.get_copy_count() ||
-                                (assignment.has_displaced_member &&
-                                 std::ranges::any_of(next.replicas(), [&](const pb::Replica& replica) {
-                                   return excludes_drive(*group.find_assignment(replica.drive_uuid()));
-                                 }));
+    const bool is_surplus = std::ranges::count(next.replicas(), pb::REPLICA_STATE_IN_SYNC,
+                                               &pb::Replica::state) >= group.get_copy_count();
+    const auto is_excluding = [&](const pb::Replica& replica) {
+      return excludes_drive(*group.find_assignment(replica.drive_uuid()));
+    };
+    // A displaced member returns once, and again whenever the copy to its successor has found more damage.
+    assignment.is_superfluous =
+        is_surplus || (assignment.has_displaced_member && std::ranges::any_of(next.replicas(), is_excluding));
+    assignment.searched_block_count =
+        is_surplus ? UINT32_MAX : std::max(assignment.searched_block_count, count_unreadable_blocks(group));
   }
 }
 

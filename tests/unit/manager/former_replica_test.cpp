@@ -96,6 +96,35 @@ TEST_F(FormerReplicaTest, DisplacesAMemberOnItsOwnTarget) {
   EXPECT_EQ(first->count_replicas(), 1);
 }
 
+TEST_F(FormerReplicaTest, DisplacedOneReturnsIfTheCopyToItsSuccessorFindsMoreDamage) {
+  add_drive_to_first_target();
+  report_unreadable_block();
+  first->crash();
+  first->drives[0].health = pb::DRIVE_HEALTH_HUNG;
+  first->start();
+  set_copies_completing(true);
+  simulation.run_for(60s);
+  first->drives[0].health = pb::DRIVE_HEALTH_OK;
+  set_copies_completing(false);
+  simulation.run_for(120s);
+  const auto complete_next_copy = [&] {
+    pb::ShardHeartbeat heartbeat;
+    pb::CopyComplete& completion = *heartbeat.add_completed_copies();
+    completion.set_group_id(get_group().group_id());
+    completion.set_epoch(get_group().epoch());
+    first->send_heartbeat(heartbeat);
+    simulation.run_for(5s);
+    return get_group().replicas(1).drive_uuid();
+  };
+  ASSERT_EQ(complete_next_copy(), "new-drive");
+  second->unreadable_blocks[0].set_block_count(2);
+  simulation.run_for(1s);
+  EXPECT_EQ(complete_next_copy(), first->drives[0].uuid);
+  set_copies_completing(true);
+  simulation.run_for(60s);
+  EXPECT_EQ(first->count_replicas(), 1);
+}
+
 TEST_F(FormerReplicaTest, PlannedStopDefersNoCopyOnceTheTargetReturnsWithoutTheDrive) {
   add_drive_to_first_target();
   EXPECT_OK(change_target(first->name, "PREPARE_STOP").get_status());
