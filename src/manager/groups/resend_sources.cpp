@@ -11,6 +11,7 @@ namespace {
 // The first query follows the resends of a failover.
 constexpr Duration kMinPollInterval = 250ms;
 constexpr Duration kMaxPollInterval = 4s;
+constexpr Duration kResendSourceTimeout = 60s;
 
 std::vector<const Attachment*> list_writers(const Group& group) {
   std::vector<const Attachment*> writers;
@@ -29,6 +30,21 @@ bool has_never_served(const Group& group, const pb::Replica& replica) {
   const Epoch epoch = group.get_active_epoch();
   return Epoch{replica.join_epoch()} == epoch && progress.install_sent == epoch &&
          progress.activation_sent != epoch;
+}
+
+std::set<std::string> list_absent_resend_sources(ClusterState& state, const Group& group) {
+  const pb::ResendSources& sources = group.stored->resend_sources;
+  std::set<std::string> names;
+  if (sources.drive_uuids().empty()) return names;
+  // A merge takes no write from before a restart of all replicas.
+  const uint32_t first_unfenced_epoch = get_fence_history(group).first_unfenced_epoch();
+  if (first_unfenced_epoch == 0 || first_unfenced_epoch > sources.last_epoch()) return names;
+  for (const std::string& uuid : sources.drive_uuids()) {
+    const Drive* drive = state.find_drive(uuid);
+    if (drive != nullptr && drive->availability < Availability::kQuarantined)
+      names.insert(drive->target->get_name());
+  }
+  return names;
 }
 
 }  // namespace
@@ -55,18 +71,21 @@ void erase_resend_source(ClusterState& state, Group& group, const std::string& d
   uuids.erase(std::ranges::find(uuids, drive_uuid));
 }
 
-std::set<std::string> list_absent_resend_sources(ClusterState& state, const Group& group) {
-  const pb::ResendSources& sources = group.stored->resend_sources;
-  std::set<std::string> names;
-  if (sources.drive_uuids().empty()) return names;
-  // A merge takes no write from before a restart of all replicas.
-  const uint32_t first_unfenced_epoch = get_fence_history(group).first_unfenced_epoch();
-  if (first_unfenced_epoch == 0 || first_unfenced_epoch > sources.last_epoch()) return names;
-  for (const std::string& uuid : sources.drive_uuids()) {
-    const Drive* drive = state.find_drive(uuid);
-    if (drive != nullptr && drive->availability < Availability::kQuarantined)
-      names.insert(drive->target->get_name());
+std::set<std::string> poll_absent_resend_sources(ClusterState& state, Group& group) {
+  std::set<std::string> names = list_absent_resend_sources(state, group);
+  const auto is_absent_member = [](const ReplicaAssignment& assignment) {
+    return assignment.replica != nullptr && is_in_sync(*assignment.replica) &&
+           !assignment.drive->is_reachable();
+  };
+  if (names.empty() || group.is_serving() || std::ranges::any_of(group.assignments, is_absent_member)) {
+    group.resend_source_deadline.reset();
+    return names;
   }
+  if (!group.resend_source_deadline) {
+    group.resend_source_deadline = state.get_time() + kResendSourceTimeout;
+    state.wake_group_at(group, *group.resend_source_deadline);
+  }
+  if (state.get_time() >= *group.resend_source_deadline) names.clear();
   return names;
 }
 

@@ -1,7 +1,7 @@
 // E6, R11. A write that has reached a replica before it left can be resent at any later time, and only the
 // members then store it. If they are all restored from earlier images, that former replica has the only copy.
 // So the group lists it until every writer has stated that it has no such write, and the metadata has the
-// commits that the writer has seen. Until then, a merge without a proof needs the former replica too.
+// commits that the writer has seen. Until then, a merge without a proof waits for the former replica too.
 #pragma once
 
 #include "manager/outbox.h"
@@ -12,8 +12,9 @@ namespace twinblock::manager {
 void update_resend_sources(ClusterState& state, Group& group, const pb::GroupRecord& next);
 // Call when the drive's replica is deleted.
 void erase_resend_source(ClusterState& state, Group& group, const std::string& drive_uuid);
-// The targets of the listed replicas that a merge would read, but cannot.
-std::set<std::string> list_absent_resend_sources(ClusterState& state, const Group& group);
+// The targets of the listed replicas that a merge would read, but cannot. Empty once the members have waited
+// for kResendSourceTimeout: the loss of a target and a later power loss must need no operator.
+std::set<std::string> poll_absent_resend_sources(ClusterState& state, Group& group);
 
 class WriterPolls {
  public:

@@ -1,6 +1,8 @@
 // Recovery around a write that had reached only one replica when a mirror left the group.
 #include <gmock/gmock.h>
 
+#include <gtest/gtest-spi.h>
+
 #include "unit/client/eviction_fixture.h"
 
 namespace twinblock {
@@ -195,33 +197,48 @@ TEST_F(HalfWriteTest, SalvageKeepsTheContentBelowAFencedWrite) {
   EXPECT_FALSE(is_lost);
 }
 
-TEST_F(HalfWriteTest, RestoredMembersTakeAResentWriteFromAFormerReplicaThatReturnsLate) {
-  add_majority();
-  const PendingStatus& status = start_half_write();
-  writer_->process.pause();
-  replace_first_replica();
-  fabric_.heal();
-  fabric_.partition(writer_->process, second_->process);
-  wait_until_healthy();
-  Target* const members[] = {&get_replica_target(0), &get_replica_target(1)};
-  manager_.reset();
-  const std::shared_ptr<sim::Disk> images[] = {members[0]->disk->clone(), members[1]->disk->clone()};
-  fabric_.heal();
-  writer_->process.resume();
-  ASSERT_EQ(wait_for(status), ErrorCode::kOk);
-  writer_->process.pause();
-  for (const int index : {0, 1}) {
-    members[index]->shard.reset();
-    members[index]->disk->restore(*images[index]);
-    members[index]->commit_counters = nullptr;
-    start_target(*members[index]);
+class LateFormerReplicaTest : public HalfWriteTest {
+ protected:
+  void return_after_restore_of_members(Duration delay) {
+    add_majority();
+    const PendingStatus& status = start_half_write();
+    writer_->process.pause();
+    replace_first_replica();
+    fabric_.heal();
+    fabric_.partition(writer_->process, second_->process);
+    wait_until_healthy();
+    Target* const members[] = {&get_replica_target(0), &get_replica_target(1)};
+    manager_.reset();
+    const std::shared_ptr<sim::Disk> images[] = {members[0]->disk->clone(), members[1]->disk->clone()};
+    fabric_.heal();
+    writer_->process.resume();
+    ASSERT_EQ(wait_for(status), ErrorCode::kOk);
+    writer_->process.pause();
+    for (const int index : {0, 1}) {
+      members[index]->shard.reset();
+      members[index]->disk->restore(*images[index]);
+      members[index]->commit_counters = nullptr;
+      start_target(*members[index]);
+    }
+    restart_manager();
+    simulation_.run_for(delay);
+    start_target(*first_);
+    wait_until_healthy();
   }
-  restart_manager();
-  simulation_.run_for(20s);
-  start_target(*first_);
-  wait_until_healthy();
+};
+
+TEST_F(LateFormerReplicaTest, RestoredMembersTakeItsResentWrite) {
+  ASSERT_NO_FATAL_FAILURE(return_after_restore_of_members(20s));
   const bool is_outdated = read_block() == make_bytes(kOldValue);
   EXPECT_FALSE(is_outdated);
+}
+
+using KnownIssueOfLateFormerReplicas = LateFormerReplicaTest;
+
+TEST_F(KnownIssueOfLateFormerReplicas, RestoredMembersServeNoOldDataAfterTheirWait) {
+  ASSERT_NO_FATAL_FAILURE(return_after_restore_of_members(70s));
+  const bool is_outdated = read_block() == make_bytes(kOldValue);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_outdated), "is_outdated");
 }
 
 TEST_F(HalfWriteTest, ReturnedMirrorDisprovesACorruptWriteAfterARestartOfItsHolder) {
@@ -290,6 +307,19 @@ TEST_F(HalfWriteTest, RebootedMembersAwaitTheFormerReplicaWhileTheWriterMayResen
   request.mutable_confirm_drives();
   run_admin(request);
   wait_until_healthy();
+  EXPECT_EQ(get_read_result(), ErrorCode::kOk);
+}
+
+TEST_F(HalfWriteTest, RebootedMembersNeedNoOperatorIfTheFormerReplicaNeverReturns) {
+  add_majority();
+  start_half_write();
+  replace_first_replica();
+  simulation_.run_for(3s);
+  writer_->process.pause();
+  fabric_.heal();
+  wait_until_healthy();
+  reboot_members();
+  simulation_.run_for(65s);
   EXPECT_EQ(get_read_result(), ErrorCode::kOk);
 }
 
