@@ -153,6 +153,7 @@ One file for each defect, or for a component with its earlier defects: symptom, 
 - [The page of a dead target listed no volume](defects/dead-target-lists-no-volume.md)
 - [A detach after a rename aborted the daemon](defects/detach-after-a-rename-aborted-the-daemon.md)
 - [A detach deadlocked behind a request of the caller's own queue](defects/detach-behind-queue.md)
+- [A displaced replica was deleted although it had a block that was found damaged afterwards](defects/displaced-replica-deleted-before-later-damage.md)
 - [A drain was refused in a mostly empty pool with one target in a second rack](defects/drain-refused-beside-a-small-rack.md)
 - [A drain that found a damaged last copy waited without end](defects/drain-that-found-damage-never-ended.md)
 - [A drive that fails every IO was reported as hung](defects/drive-that-fails-every-io-was-reported-as-hung.md)
@@ -216,6 +217,7 @@ One file for each defect, or for a component with its earlier defects: symptom, 
 - [A map repair lost intact blocks after the reboot of a replacement](defects/map-repair-ignored-a-rebooted-replacement.md)
 - [A cut of most nodes fenced them before contact returned](defects/mass-silence-fenced-before-contact-returned.md)
 - [Mirrors that restarted while their link was down merged for ever](defects/merge-of-disconnected-mirrors-never-ended.md)
+- [A merge omitted a confirmed replacement, and the map repair then lost its blocks](defects/merge-omitted-a-confirmed-replacement.md)
 - [The merge of full mirrors waited for discards that were never acknowledged](defects/merge-waits-for-unacknowledged-discards.md)
 - [A merged partial write did not wait for its guard](defects/merged-partial-write-skipped-its-guard.md)
 - [Defects: metadata and elections](defects/metadata.md)
@@ -226,6 +228,7 @@ One file for each defect, or for a component with its earlier defects: symptom, 
 - [Replicas that had moved within their targets looked rolled back](defects/moved-replicas-looked-rolled-back.md)
 - [A target that had moved to another machine ended remote NVMe controllers](defects/moved-target-ended-nvme-controllers.md)
 - [`nbd-client -nonetlink` counted as nbdkit after the upgrade from 1.1.0](defects/nbd-client-without-netlink-counted-as-nbdkit.md)
+- [A new request failed early while a manager was late after a planned restart](defects/new-request-failed-early-while-a-manager-was-late.md)
 - [A new NBD request inherited the wait of a write that a planned restart had held](defects/new-request-inherited-the-wait-of-a-held-write.md)
 - [New volumes got both copies in one rack after the other rack's outage](defects/new-volume-in-one-rack.md)
 - [No lock was revoked for 10 s after a pause of the manager](defects/no-lock-revocation-after-a-manager-pause.md)
@@ -241,10 +244,12 @@ One file for each defect, or for a component with its earlier defects: symptom, 
 - [The package's removal was accepted whenever the daemon did not answer](defects/package-removal-ignored-a-daemon-that-did-not-answer.md)
 - [The package's removal took the devices from under mounted file systems](defects/package-removal-took-devices-from-mounted-file-systems.md)
 - [A revocation by name missed a credential that was issued after a short write](defects/partial-line-of-issued-credentials.md)
+- [A planned restart forgot the writes that a relay may forward late](defects/planned-restart-forgot-overtaken-writes.md)
 - [A planned stop ended the majority beside two dead targets](defects/planned-stop-ended-the-majority-beside-dead-targets.md)
 - [Defects: addresses, resource limits and etcd](defects/platform.md)
 - [A poweroff during a reload or a start of the daemon did not unmount](defects/poweroff-during-a-reload-did-not-unmount.md)
 - [A clean poweroff lost the recent files of a mounted volume](defects/poweroff-lost-the-files-of-a-mounted-volume.md)
+- [A preempted node's write landed while a manager was late](defects/preempted-write-landed-while-a-manager-was-late.md)
 - [A probation copied all groups of a target to one of its drives](defects/probation-copied-groups-to-one-drive.md)
 - [An update protected a volume that was then purged](defects/protected-volume-was-purged.md)
 - [A provisioner could remove the protection of a volume](defects/provisioner-could-remove-a-protection.md)
@@ -296,6 +301,7 @@ One file for each defect, or for a component with its earlier defects: symptom, 
 - [A target that returned during its rebuild widened a stripe permanently](defects/returning-target-widened-a-stripe.md)
 - [Revocations were not saved beside a read-only credential](defects/revocations-were-not-saved-beside-a-read-only-credential.md)
 - [`cluster restart` left no manager that could lead](defects/rolling-restart-left-no-manager-that-could-lead.md)
+- [A safe resend fails while a restarted daemon waits for a manager](defects/safe-resend-fails-while-a-manager-is-late.md)
 - [A salvage listed intact blocks as lost](defects/salvage-listed-intact-blocks-as-lost.md)
 - [A salvage marked a block as lost that was intact below a fenced write](defects/salvage-lost-the-content-below-a-fenced-write.md)
 - [A salvage lost the writes that a replacement had received before its restart](defects/salvage-lost-writes-from-before-a-rejoin.md)
@@ -315,6 +321,8 @@ One file for each defect, or for a component with its earlier defects: symptom, 
 - [The status advised a backup for a block that an excluded replica had intact](defects/status-omitted-an-excluded-replica.md)
 - [A stop did not flush Btrfs beside a stalled file system](defects/stop-did-not-flush-btrfs-beside-a-stalled-file-system.md)
 - [A stop during a restart or a start skipped the flush of a mounted volume](defects/stop-during-a-restart-skipped-the-flush.md)
+- [`target stop --exec` of a dead target reached its successor](defects/stop-of-a-dead-target-reached-its-successor.md)
+- [`target stop --exec` reported a silent target as stopped](defects/stop-reported-a-silent-target-as-stopped.md)
 - [Defects: the block store](defects/store.md)
 - [A superseded locked write failed after its lock was revoked](defects/superseded-write-of-revoked-lock.md)
 - [Defects: the target and its drives](defects/target.md)

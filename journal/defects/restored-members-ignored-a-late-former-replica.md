@@ -10,22 +10,24 @@ loss after the loss of a target then needed an operator.
 
 **Fix.** The danger ends once no writer can resend a write of that time, and the metadata has the commits of those that were resent. So the group lists a
 replica that leaves, and asks its writers' nodes for the epoch of their oldest write and for the commits that they have seen. The list ends when all have
-answered or are fenced, usually within a second. Only until then does a merge without a proof wait for the listed replica, or for `confirm-drives`.
+answered or are fenced, usually within a second. Only until then does a merge without a proof wait for the listed replica, for at most 60 s.
 
 **Rejected, by argument.** If members delayed each resend until the manager had stored its commit, no harmless history would wait. But a group that needs no change
 would then fail writes while the managers are down (G7). Adopting the write after the merge is too late for the reads in between.
 
-**Cost.** One query for each writing node and group, and two metadata writes, when a replica leaves. An operator is needed if a target is lost permanently, and all members
-lose power within that second, or while a writer's node has been absent and unfenced ever since. That harmless history equals the faulty one.
+**Cost.** One query for each writing node and group, and two metadata writes, when a replica leaves. A group waits 60 s if a target is lost, and all members
+lose power within that second, or while a writer's node has been absent and unfenced ever since.
 
-The simulator met that wait in 7 of 2,000 seeds with `--destroy-data`. Those seeds fail. An oracle that trusted the manager's list accepted them, and was
-removed, because it could not notice a list that never ends.
+**What failed.** The wait first had no bound. The harmless history equals the faulty one, so 21 of 32,000 simulator seeds needed an operator after the loss of one target and a
+power loss. An oracle that accepted the wait on the manager's word was removed, and the bound makes those seeds pass the unchanged check.
 
-**Tests.** `HalfWriteTest.RestoredMembersTakeAResentWriteFromAFormerReplicaThatReturnsLate`, which was an expected failure,
+**Tests.** `LateFormerReplicaTest.RestoredMembersTakeItsResentWrite`, which was an expected failure,
 `PowerLossAfterTheLossOfATargetNeedsNoOperatorOnceTheWriterHasResent` and `RebootedMembersAwaitTheFormerReplicaWhileTheWriterMayResend`.
 `test_restored_members_without_the_former_replica_that_has_the_write` asserted the old data, and now asserts the wait and the write.
 
 ## What remains
+
+A former replica that returns after the wait is too late, and reads return old data (`KnownIssueOfLateFormerReplicas`). `confirm_site_reboot` prevents it.
 
 The merge takes no write that a fence of its volume or a restart of all replicas has followed (R11), because that would undo a fence. If the manager has stored no commit
 since the resend, that case is part of [the restore of all copies](../decisions/indistinguishable-restores.md). A node of an earlier release does not report
