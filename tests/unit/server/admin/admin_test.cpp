@@ -50,7 +50,7 @@ TEST(ApiRoutes, TheBodyCannotOverrideThePath) {
   EXPECT_EQ(convert_to_json(request->change_target()),
             Json::parse(R"({"target_name": "target-1", "drive": "/dev/a", "action": "drain",
                       "incarnation": 0, "deferral_seconds": 0, "additional_target_names": [],
-                      "is_assumed_lost": false, "cancels_only_stop": false})"));
+                      "is_assumed_lost": false, "cancels_only_stop": false, "is_restart": false})"));
 }
 
 TEST(ApiRoutes, CoverEveryAdministrativeCommand) {
