@@ -10,16 +10,17 @@ loss after the loss of a target then needed an operator.
 
 **Fix.** The danger ends once no writer can resend a write of that time, and the metadata has the commits of those that were resent. So the group lists a
 replica that leaves, and asks its writers' nodes for the epoch of their oldest write and for the commits that they have seen. The list ends when all have
-answered or are fenced, usually within a second. Only until then does a merge without a proof wait for the listed replica, for at most 60 s.
+answered or are fenced, usually within 8 s. Only until then does a merge without a proof wait for the listed replica, for at most 60 s.
 
 **Rejected, by argument.** If members delayed each resend until the manager had stored its commit, no harmless history would wait. But a group that needs no change
 would then fail writes while the managers are down (G7). Adopting the write after the merge is too late for the reads in between.
 
 **Cost.** One query for each writing node and group, and two metadata writes, when a replica leaves. A group waits 60 s if a target is lost, and all members
-lose power within that second, or while a writer's node has been absent and unfenced ever since.
+lose power within that time, or while a writer's node has been absent and unfenced ever since.
 
 **What failed.** The wait first had no bound. The harmless history equals the faulty one, so 21 of 32,000 simulator seeds needed an operator after the loss of one target and a
 power loss. An oracle that accepted the wait on the manager's word was removed, and the bound makes those seeds pass the unchanged check.
+Each group first had its own poll timer, and a failover with delayed notifications cost a node 26 manager messages against a limit of 10. The groups now poll together every 4 s.
 
 **Tests.** `LateFormerReplicaTest.RestoredMembersTakeItsResentWrite`, which was an expected failure,
 `PowerLossAfterTheLossOfATargetNeedsNoOperatorOnceTheWriterHasResent` and `RebootedMembersAwaitTheFormerReplicaWhileTheWriterMayResend`.

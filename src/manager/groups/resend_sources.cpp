@@ -9,9 +9,14 @@ namespace twinblock::manager {
 namespace {
 
 // The first query follows the resends of a failover.
-constexpr Duration kMinPollInterval = 250ms;
-constexpr Duration kMaxPollInterval = 4s;
+constexpr Duration kMinPollDelay = 250ms;
+constexpr Duration kPollInterval = 4s;
 constexpr Duration kResendSourceTimeout = 60s;
+
+// All groups poll at the same times, so that a node gets one message for them.
+TimePoint get_next_poll_time(TimePoint now) {
+  return TimePoint(((now + kMinPollDelay).time_since_epoch() / kPollInterval + 1) * kPollInterval);
+}
 
 std::vector<const Attachment*> list_writers(const Group& group) {
   std::vector<const Attachment*> writers;
@@ -111,7 +116,7 @@ void WriterPolls::poll_writers(Group& group) {
   const TimePoint now = state_.get_time();
   Poll& poll = polls_[group.get_id()];
   if (poll.last_epoch != sources.last_epoch()) {
-    poll = {sources.last_epoch(), now + kMinPollInterval, kMinPollInterval};
+    poll = {sources.last_epoch(), get_next_poll_time(now)};
     state_.wake_group_at(group, poll.next_time);
   }
   if (now < poll.next_time) return;
@@ -122,8 +127,7 @@ void WriterPolls::poll_writers(Group& group) {
            observed->second.commit_sequence() <= member.drive->stored->commit_sequence();
   };
   if (!query_writers(group, poll) || !std::ranges::all_of(group.assignments, has_reported_commits)) {
-    poll.next_time = now + poll.interval;
-    poll.interval = std::min(2 * poll.interval, kMaxPollInterval);
+    poll.next_time = get_next_poll_time(now);
     return state_.wake_group_at(group, poll.next_time);
   }
   mark_coverage("manager_resends_ended");

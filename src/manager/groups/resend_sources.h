@@ -28,7 +28,6 @@ class WriterPolls {
   struct Poll {
     uint32_t last_epoch = 0;
     TimePoint next_time;
-    Duration interval{};
     std::set<SessionId> finished_nodes{};
     std::map<std::string, pb::ObservedCommit> observed_commits{};  // The highest of those nodes, by drive.
   };
