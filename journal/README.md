@@ -367,5 +367,6 @@ Reviews, simulator searches and measurements, with what they found.
 - [Independent check of release 1.2.0](checks/release-1.2.0.md)
 - [How release 1.0.0 was measured](checks/release-measurements.md)
 - [Review of the first release](checks/release-review.md)
+- [Bounds of tests that release 1.2.0 had loosened](checks/restored-bounds-of-tests.md)
 - [Review of the checks that were made strict](checks/review-of-strict-checks.md)
 - [The shipped settings in the simulator, and checks that had been weakened](checks/shipped-settings-and-strict-checks.md)
