@@ -13,3 +13,7 @@
 **Cost.** With no fault, of two relayed clients the earlier one gets `EIO` once if it repeats one of the later one's first 512 writes after an overwrite. That history has the same bytes. `test_zeroing_succeeds_after_that_of_an_exited_client_of_nbdkit` is its expected failure.
 
 **Test.** `test_original_that_a_relay_forwards_after_its_resend_replaces_no_later_write` in `tests/cluster/frontend/test_open_connections.py` failed before the fix.
+
+## The fix is undone
+
+It failed valid discards of a program with several connections and no fault, which the independent `failover` scenario showed. The bug is open, and its two tests are expected failures.

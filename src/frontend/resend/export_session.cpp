@@ -9,7 +9,6 @@ namespace {
 constexpr Duration kMinPollInterval = 10ms;
 // A longer interval between two commands may be a stall of the client, the network or this process.
 constexpr Duration kMaxActiveInterval = 1s;
-constexpr size_t kMaxOvertakenWriteCount = 4096;
 
 }  // namespace
 
@@ -110,23 +109,6 @@ bool ExportSession::poll_replaced_input() {
     return other->transport_.poll_early_input(session_number_);
   });
   return may_have_replaced_input_;
-}
-
-void ExportSession::record_new_write(uint64_t write_id) {
-  if (++new_write_count_ > queue_depth_ || !may_be_relay() || !may_resend_on_other_session()) return;
-  for (ExportSession* other : list_replaced_sessions()) {
-    if (other->overtaken_write_ids_.size() == kMaxOvertakenWriteCount)
-      other->overtaken_write_ids_.pop_front();
-    other->overtaken_write_ids_.push_back(write_id);
-  }
-}
-
-// An original arrives only once.
-bool ExportSession::take_overtaken_write(uint64_t write_id) {
-  const auto found = std::ranges::find(overtaken_write_ids_, write_id);
-  if (found == overtaken_write_ids_.end()) return false;
-  overtaken_write_ids_.erase(found);
-  return true;
 }
 
 // Linux resends at once on a connection, but may take any time to get one.
@@ -302,7 +284,6 @@ void ExportSession::save_state(pb::SessionState& state) const {
     state.mutable_emulator_arguments()->Assign(arguments.begin(), arguments.end());
     state.set_is_peer_kind_final(peer_process_->is_kind_final());
   }
-  state.mutable_overtaken_write_ids()->Assign(overtaken_write_ids_.begin(), overtaken_write_ids_.end());
   state.set_new_write_count(new_write_count_);
   state.set_session_number(session_number_);
   state.set_opened_session_count(export_->opened_session_count_);
@@ -319,7 +300,6 @@ void ExportSession::restore_state(const pb::SessionState& state) {
   export_->opened_session_count_ = std::max(export_->opened_session_count_, state.opened_session_count()) + 1;
   if (state.session_number() != 0) session_number_ = state.session_number();
   access_generation_ = state.access_generation();
-  overtaken_write_ids_.assign(state.overtaken_write_ids().begin(), state.overtaken_write_ids().end());
   // A session of an earlier release is not new either.
   new_write_count_ = state.has_new_write_count() ? state.new_write_count() : queue_depth_;
   ignores_delivery_ |= state.reuses_cookies() && !trusts_delivery();

@@ -129,10 +129,6 @@ class ExportSession : public AutoUnlinkHook {
     return write.opened_session_count < session_number_ && may_replace(*write.session);
   }
   std::vector<ExportSession*> list_replaced_sessions() const;
-  // F5: a relay can forward an original after its resend. So a first write of this session that repeats no
-  // record may be that resend, and an equal one of an earlier relayed session its original.
-  void record_new_write(uint64_t write_id);
-  bool take_overtaken_write(uint64_t write_id);
   bool has_finished_resending() const;
   // Whether the latest command can be a resend that an equal write has overtaken.
   bool may_be_resending() const;
@@ -164,7 +160,6 @@ class ExportSession : public AutoUnlinkHook {
   uint64_t reply_count_ = 0;
   uint64_t delivered_bytes_ = 0;  // A lower bound.
   uint64_t new_write_count_ = 0;
-  std::deque<uint64_t> overtaken_write_ids_;
   TimePoint open_time_ = export_->environment_.get_time();
   bool may_have_replaced_input_ = true;
   bool has_replaced_session_ = false;

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include <bit>
-#include <boost/container_hash/hash.hpp>
 
 #include "base/simulation_hooks.h"
 
@@ -21,15 +20,6 @@ constexpr Duration kOptionalQueryTimeout = 1500ms;
 WriteTable::Entries sort_by_address(WriteTable::Entries entries) {
   std::ranges::sort(entries);
   return entries;
-}
-
-// A collision costs at most one error.
-uint64_t compute_write_id(const ExportWrite& write) {
-  size_t id = write.checksum;
-  for (const uint64_t value :
-       {write.range.offset_bytes, write.range.size_bytes, uint64_t{to_integer(write.kind)}})
-    boost::hash_combine(id, value);
-  return id;
 }
 
 }  // namespace
@@ -119,10 +109,8 @@ bool ResendDetector::detect_resend(const ExportWrite& write) {
     records_.get_client_processes().remove_writes_of_exited_clients();
     is_resend = !find_originals(write).empty();
   }
-  const uint64_t write_id = compute_write_id(write);
-  may_be_late_original_ = session_.take_overtaken_write(write_id);
-  if (is_resend || may_be_late_original_) return true;
-  session_.record_new_write(write_id);
+  if (is_resend) return true;
+  ++session_.new_write_count_;
   return false;
 }
 
@@ -146,11 +134,9 @@ Result<Resend> ResendDetector::begin_resend(const ExportWrite& write, bool knows
   const uint8_t unknown_flags = knows_attachments ? 0 : get_unknown_attachment_flags();
   // The reply to the resend can be lost too, so its record inherits the flags.
   const WriteTable::Entries originals = find_originals(write);
-  // The client of a late original has had the reply to its resend.
-  uint8_t flags = may_be_late_original_ ? kConflictFlags : 0;
+  uint8_t flags = 0;
   for (const Entry* original : originals) flags |= get_flags(*original);
   const bool has_visible_original =
-      may_be_late_original_ ||
       std::ranges::any_of(originals, std::bind_front(&ResendDetector::is_visible, this));
   may_have_written_ |= has_visible_original;
   const uint8_t possible_flags = has_visible_original ? unknown_flags | flags : 0;

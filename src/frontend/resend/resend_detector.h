@@ -122,7 +122,6 @@ class ResendDetector {
   bool is_parsed_ = false;
   std::optional<uint32_t> access_generation_;
   bool follows_new_write_ = session_.new_write_count_ > 0;  // On its session.
-  bool may_be_late_original_ = false;
   bool arrived_in_resend_window_ = false;
   bool may_have_written_ = false;  // This request, or one that it repeats.
   WriteTable::EntryList writes_;

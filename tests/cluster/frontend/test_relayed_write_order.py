@@ -25,6 +25,7 @@ def daemon(cluster):
     return daemon
 
 
+@known_issue("an original that a relay forwards after its resend counts as a new write")
 def test_original_that_arrives_after_its_resend_replaces_no_later_write_after_a_restart(daemon):
     half_open, reconnected = PipelinedNbdClient(daemon.socket_path), PipelinedNbdClient(daemon.socket_path)
     for data in (OLD_BLOCK, NEW_BLOCK):
@@ -32,7 +33,8 @@ def test_original_that_arrives_after_its_resend_replaces_no_later_write_after_a_
     daemon.restart("planned")
     error_number = half_open.write_bytes(OLD_BLOCK)
     data = reconnected.read_bytes()
-    assert (error_number, data[:1]) == (errno.EIO, NEW_BLOCK[:1])
+    with expect_defect():
+        assert (error_number, data[:1]) == (errno.EIO, NEW_BLOCK[:1])
 
 
 @parametrize_trigger("is_reordered", "the resend of a write that never arrived ends the check of older ones")
@@ -52,7 +54,7 @@ def test_resend_from_a_deep_queue_replaces_no_later_write(daemon, is_reordered):
         assert (error_number, data[:1]) == (errno.EIO, NEW_BLOCK[:1])
 
 
-@parametrize_trigger("has_later_client", "a write of a later relayed connection fails an equal new write")
+@pytest.mark.parametrize("has_later_client", [False, True])
 def test_zeroing_succeeds_after_that_of_an_exited_client_of_nbdkit(cluster, daemon, has_later_client):
     uri = f"nbd+unix:///volume?socket={start_nbd_server(cluster, daemon, 'nbdkit').socket_path}"
     handle = connect_nbd(uri)
@@ -60,5 +62,4 @@ def test_zeroing_succeeds_after_that_of_an_exited_client_of_nbdkit(cluster, daem
         run_program("qemu-io", "--format", "raw", "--cmd", "write -z -u 0 1M", uri)
     handle.pwrite(NEW_BLOCK, 0)
     error_number = get_error_number(lambda: handle.zero(MIB, 0))
-    with expect_defect():
-        assert error_number == 0
+    assert error_number == 0
