@@ -122,32 +122,52 @@ def long_election_timeout(tmp_path, monkeypatch):
     monkeypatch.setenv("PATH", str(tmp_path), prepend=":")
 
 
-def kill_target_with_1500_ms_per_etcd_sync(start_cluster):
-    """Returns a function that checks the failover."""
+def start_with_export(start_cluster):
+    """Returns the cluster, a connection to a volume with one group, and a target of that group."""
     cluster = start_cluster(managers=3, targets=3, groups_per_volume=1)
     handle = connect_nbd(cluster.serve(cluster.create_volume("data")).get_uri())
-    expected_term_count, target_id = count_terms(cluster), cluster.get_replica_targets("data")[0]
-    start_sync_delay(cluster, 1500)
-    cluster.kill(target_id)
-
-    def check_failover(timeout_seconds):
-        wait_until(lambda: read_block(handle, 0), "the failover", timeout_seconds=timeout_seconds)
-        assert count_terms(cluster) == expected_term_count
-
-    return check_failover
+    return cluster, handle, cluster.get_replica_targets("data")[0]
 
 
 def test_leader_stays_and_fails_a_target_over_with_1500_ms_per_etcd_sync(
     long_election_timeout, start_cluster
 ):
-    kill_target_with_1500_ms_per_etcd_sync(start_cluster)(timeout_seconds=120)
+    cluster, handle, target_id = start_with_export(start_cluster)
+    expected_term_count = count_terms(cluster)
+    start_sync_delay(cluster, 1500)
+    cluster.kill(target_id)
+    wait_until(lambda: read_block(handle, 0), "the failover", timeout_seconds=120)
+    assert count_terms(cluster) == expected_term_count
 
 
-@known_issue("an etcd whose syncs outlast its election timeout may elect no leader", is_strict=False)
+def test_takeover_does_not_overtake_a_heartbeat_that_a_slow_sync_delays(long_election_timeout, start_cluster):
+    """The leader's pause stands for a member that forwards the heartbeat only after its sync."""
+    cluster = start_cluster(managers=3, targets=2)
+    leader_id, expected_term_count = cluster.get_leader(), count_terms(cluster)
+    standby_ids = set(cluster.list_process_ids("manager")) - {leader_id}
+    cluster.pause(*standby_ids, leader_id)
+    start_sync_delay(cluster, 1500)
+    cluster.resume(*standby_ids)
+    time.sleep(1.5)
+    cluster.resume(leader_id)
+    wait_until(lambda: re.search(" ended: |etcd is slow", cluster.read_log(leader_id)), "a slow heartbeat")
+    cluster.run("volume", "create", "data", size="1M", check=False)
+    assert " ended: " not in cluster.read_log(leader_id) and count_terms(cluster) == expected_term_count
+
+
+@known_issue("an etcd whose syncs outlast its election timeout elects no leader")
 def test_target_fails_over_with_etcd_syncs_above_its_election_timeout(start_cluster):
-    check_failover = kill_target_with_1500_ms_per_etcd_sync(start_cluster)
+    """It passes with the fixture long_election_timeout."""
+    cluster, handle, target_id = start_with_export(start_cluster)
+    member_id = find_etcd_leader(cluster)
+    tracers = start_sync_delay(cluster, 1500)
+    cluster.kill(member_id, target_id)
+    has_failed_over = not all(has_read_timed_out(handle) for _ in range(5))
+    for tracer in tracers:
+        tracer.terminate()
+    wait_until(lambda: read_block(handle, 0), "the failover with fast syncs")
     with expect_defect():
-        check_failover(timeout_seconds=35)
+        assert has_failed_over
 
 
 def test_leader_stays_and_reports_the_latency_with_10_s_per_etcd_sync(start_cluster):
