@@ -1,6 +1,8 @@
 """A second path from target-2 to the drive of target-1."""
 
 import hashlib
+import tomllib
+from pathlib import Path
 
 from drive_support import list_drive_states
 from harness.machine import wait_until
@@ -32,6 +34,19 @@ def wait_for_second_state(cluster, state):
         lambda: sorted(list_drive_states(cluster, "target-2")) == sorted([state, "up"]),
         f"a drive that is {state}",
     )
+
+
+def pause_second_target(cluster):
+    """Returns once target-2 has stopped, and the loop device has completed the writes that it had started."""
+    device_name = Path(tomllib.loads(get_config_path(cluster, "target-2").read_text())["drives"][1]).name
+    cluster.pause("target-2")
+
+    def is_idle():
+        thread_paths = Path(f"/proc/{cluster.get_pid('target-2')}/task").glob("*/status")
+        is_stopped = all("T (stopped)" in path.read_text() for path in thread_paths)
+        return is_stopped and Path(f"/sys/block/{device_name}/inflight").read_text().split() == ["0", "0"]
+
+    wait_until(is_idle, "the end of the writes of target-2")
 
 
 def list_changed_sectors(old_path, new_path):

@@ -7,7 +7,14 @@ import pytest
 from drive_support import list_drive_states, read_bytes
 from harness.machine import wait_until
 from harness.media import attach_loop_device, erase_cluster
-from lease_support import TARGET, hash_drive, hide_host_locks, start_with_second_path, wait_for_second_state
+from lease_support import (
+    TARGET,
+    hash_drive,
+    hide_host_locks,
+    pause_second_target,
+    start_with_second_path,
+    wait_for_second_state,
+)
 from operations_support import assert_refused, edit_config
 from recovery_support import (
     MIB,
@@ -117,7 +124,7 @@ def test_paused_target_stops_writing_after_a_confirmed_move(start_cluster, exit_
     cluster = pause_and_start_second_path(start_cluster, exit_stack)
     assert "confirmed the move of 1 " in cluster.run("cluster", "confirm-drives").stdout
     wait_for_second_state(cluster, "up")
-    cluster.pause("target-2")
+    pause_second_target(cluster)
     content = read_bytes(cluster.get_drive_path(TARGET), MIB // 2, 16 * MIB)
     cluster.resume(TARGET)
     wait_until(
