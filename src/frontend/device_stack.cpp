@@ -1,9 +1,9 @@
 #include "frontend/device_stack.h"
 
 #include <fcntl.h>
-#include <linux/fs.h>
 #include <mntent.h>
 #include <sys/ioctl.h>
+#include <sys/mount.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -24,11 +24,28 @@ std::vector<std::string> list_btrfs_members(const std::string& device_name) {
   return {};
 }
 
+// A second mount shares the superblock of the first, whatever namespace that is in. It is in none itself, and
+// is read-only so that it cannot make the superblock writable.
+Status sync_btrfs_by_new_mount(const std::string& device_name) {
+  const std::string path = "/dev/" + device_name;
+  const auto make_sync_error = [&] { return make_system_error(errno, "sync the Btrfs on " + path); };
+  const FileDescriptor context(fsopen("btrfs", FSOPEN_CLOEXEC));
+  if (!context.is_valid() || fsconfig(context.get(), FSCONFIG_SET_STRING, "source", path.c_str(), 0) != 0 ||
+      fsconfig(context.get(), FSCONFIG_SET_FLAG, "ro", nullptr, 0) != 0 ||
+      fsconfig(context.get(), FSCONFIG_CMD_CREATE, nullptr, nullptr, 0) != 0)
+    return make_sync_error();
+  const FileDescriptor mount(fsmount(context.get(), FSMOUNT_CLOEXEC, MOUNT_ATTR_RDONLY));
+  if (!mount.is_valid()) return make_sync_error();
+  const FileDescriptor directory(openat(mount.get(), ".", O_RDONLY | O_CLOEXEC));
+  return directory.is_valid() && syncfs(directory.get()) == 0 ? Status() : make_sync_error();
+}
+
 // BLKFLSBUF does not reach Btrfs, and sync() waits for each earlier file system, which may be stalled.
 Status sync_btrfs(const std::string& device_name) {
   const std::vector<std::string> member_names = list_btrfs_members(device_name);
   if (member_names.empty()) return {};
   const std::unique_ptr<FILE, int (*)(FILE*)> mounts(setmntent("/proc/self/mounts", "re"), endmntent);
+  bool is_synced = false;
   while (const mntent* mount = mounts ? getmntent(mounts.get()) : nullptr) {
     if (std::string_view(mount->mnt_type) != "btrfs") continue;
     std::error_code error;
@@ -37,8 +54,9 @@ Status sync_btrfs(const std::string& device_name) {
     const FileDescriptor directory(open(mount->mnt_dir, O_RDONLY | O_CLOEXEC));
     if (!directory.is_valid() || syncfs(directory.get()) != 0)
       return make_system_error(errno, std::string("sync ") + mount->mnt_dir);
+    is_synced = true;
   }
-  return {};
+  return is_synced ? Status() : sync_btrfs_by_new_mount(device_name);
 }
 
 }  // namespace

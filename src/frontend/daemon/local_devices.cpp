@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/files.h"
 #include "frontend/device_helper.h"
 #include "frontend/device_stack.h"
 
@@ -30,9 +31,13 @@ std::vector<pb::DeviceCall> make_flush_calls(const LocalEndpoints& endpoints) {
   for (const std::string& name : list_entry_names("/sys/block")) {
     if (may_use_endpoint(name, endpoints)) calls.emplace_back().set_flushed_device_name(name);
   }
-  // For the file systems that their device does not lead to, such as an image in a file, or
-  // Btrfs in another mount namespace.
-  if (!calls.empty()) calls.emplace_back().set_sync_file_systems(true);
+  if (calls.empty()) return calls;
+  // The file of a loop device may be on an export, and a query of its file system can stall.
+  for (const std::string& name : list_entry_names("/sys/block")) {
+    if (is_existing_path("/sys/block/" + name + "/loop")) calls.emplace_back().set_flushed_device_name(name);
+  }
+  // For the file systems that no device leads to, such as one of FUSE.
+  calls.emplace_back().set_sync_file_systems(true);
   return calls;
 }
 
