@@ -95,6 +95,24 @@ def test_format_leaves_no_plain_text(server):
     assert output.splitlines()[-1] == "0"
 
 
+def test_repetition_of_an_interrupted_format_leaves_no_plain_text(server):
+    server.create_cluster(2)
+    output = server.run_script(
+        f"""
+        mkdir -p /run/ramfs; mount -t ramfs ramfs /run/ramfs
+        head -c 47M <(yes card-number-4111) >/run/ramfs/disk; truncate -s 48M /run/ramfs/disk
+        losetup /dev/loop2 /run/ramfs/disk
+        format="twinblock drive format {CONFIG} --encrypt /dev/loop2"
+        if strace -f -o /dev/null -e fallocate -e inject=fallocate:signal=KILL $format --force; then exit 1; fi
+        cmp --ignore-initial 4096 --bytes 4096 /dev/loop2 /dev/zero
+        $format || $format --force
+        grep -a -c card-number-4111 /run/ramfs/disk || true
+        umount --lazy /run/ramfs
+        """
+    )
+    assert output.splitlines()[-1] == "0"
+
+
 def test_packaged_target_opens_a_drive_that_returns_or_appears_late(server):
     create_cluster(server)
     configure_packaged_target(server, DISK)

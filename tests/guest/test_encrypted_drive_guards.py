@@ -212,7 +212,8 @@ def test_copies_of_both_mirrors_wait_for_a_confirmation(server):
           kind=copy device=$(losetup --find --show /run/disks/copy-$index)
           {create_device}
           udevadm settle
-          twinblock drive unlock --config /run/cluster/target-$index/config.toml
+          twinblock drive unlock --config /run/cluster/target-$index/config.toml \\
+            --accept-new-device /dev/mapper/twinblock-disk$index
         done
         twinblock cluster up /run/cluster
         """

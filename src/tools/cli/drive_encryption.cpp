@@ -19,6 +19,7 @@
 #include "base/file_descriptor.h"
 #include "base/files.h"
 #include "base/ids.h"
+#include "platform/uring/hardware_ids.h"
 #include "server/process/server_process.h"
 #include "tools/cli/drive_aliases.h"
 #include "tools/cli/drive_mappings.h"
@@ -29,6 +30,8 @@ namespace {
 
 constexpr const char* kDeviceIdDirectory = "/dev/disk/by-id";
 constexpr const char* kDeviceUuidDirectory = "/dev/disk/by-uuid";
+constexpr const char* kDevicePathFileName = "device";
+constexpr const char* kMediumIdFileName = "medium-id";
 constexpr Duration kDevicePollInterval = 1s;
 constexpr uint64_t kZeroingStepBytes = 1 << 30;  // A signal interrupts no single request.
 constexpr size_t kKeyBytes = 64;                 // AES-256-XTS.
@@ -63,6 +66,19 @@ std::string find_stable_path(const std::string& device_path) {
     if (std::filesystem::canonical(link, error) == device) return link.path();
   }
   return path.parent_path() == kDeviceUuidDirectory ? device : path;
+}
+
+// Empty if `path` does not exist. It can block on a hung device.
+std::optional<HardwareIds> find_hardware_ids(const std::string& path) {
+  struct statx status{};
+  if (statx(AT_FDCWD, path.c_str(), 0, STATX_BASIC_STATS, &status) != 0) return std::nullopt;
+  return read_hardware_ids(status, "/sys");
+}
+
+bool is_readable(const std::string& path) {
+  const FileDescriptor device(open(path.c_str(), O_RDONLY | O_DIRECT | O_CLOEXEC));
+  Buffer block(kBlockSize);
+  return device.is_valid() && read(device.get(), block.data(), block.size()) > 0;
 }
 
 // libcryptsetup returns a negative error number.
@@ -155,11 +171,11 @@ Status zero_device(const std::string& device_path) {
   const auto make_zeroing_error = [&] { return make_system_error(errno, "cannot zero " + device_path); };
   if (ioctl(file->get(), BLKGETSIZE64, &size_bytes) != 0) return make_zeroing_error();
   // This succeeds only if the device zeroes the range by itself.
-  if (fallocate(file->get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 0, static_cast<off_t>(size_bytes)) !=
-      0) {
+  if (fallocate(file->get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, kBlockSize,
+                static_cast<off_t>(size_bytes - kBlockSize)) != 0) {
     fmt::print(stderr, "writing {} MiB of zeros to {}, so that no unencrypted data remains\n",
                size_bytes >> 20, device_path);
-    for (uint64_t offset_bytes = 0; offset_bytes < size_bytes; offset_bytes += kZeroingStepBytes) {
+    for (uint64_t offset_bytes = kBlockSize; offset_bytes < size_bytes; offset_bytes += kZeroingStepBytes) {
       const std::array range{offset_bytes, std::min(kZeroingStepBytes, size_bytes - offset_bytes)};
       if (ioctl(file->get(), BLKZEROOUT, range.data()) != 0) return make_zeroing_error();
       ioctl(file->get(), BLKDISCARD, range.data());  // Only returns the space.
@@ -259,7 +275,7 @@ Status DriveKeys::encrypt_device(const std::string& device_path, const std::stri
                                             key.data(), key.size(), &parameters),
                                "cannot write a LUKS2 header to " + device_path);
   if (status.is_ok()) status = write_private_file(directory / "uuid", crypt_get_uuid(device->get()));
-  if (status.is_ok()) status = write_private_file(directory / "device", find_stable_path(device_path));
+  if (status.is_ok()) status = record_device(mapped_path, device_path);
   if (status.is_ok()) status = write_private_file(directory / "key", key);
   if (status.is_ok()) status = sync_parent_directory(directory);
   if (status.is_ok()) status = sync_parent_directory(directory_);
@@ -268,38 +284,75 @@ Status DriveKeys::encrypt_device(const std::string& device_path, const std::stri
   return status;
 }
 
+Status DriveKeys::record_device(const std::string& mapped_path, const std::string& device_path) const {
+  const std::optional<HardwareIds> ids = find_hardware_ids(device_path);
+  if (!ids) return make_system_error(errno, "cannot open " + device_path);
+  for (const auto& [name, value] : {std::pair(kMediumIdFileName, std::to_string(ids->medium_id)),
+                                    std::pair(kDevicePathFileName, find_stable_path(device_path))}) {
+    const std::filesystem::path path = get_key_directory(mapped_path) / name;
+    if (const Result<std::string> stored = read_small_file(path); !stored.is_ok() || *stored != value)
+      TWINBLOCK_RETURN_IF_ERROR(write_private_file(path, value));
+  }
+  return {};
+}
+
+bool DriveKeys::may_be_recorded_medium(const std::string& mapped_path, const std::string& device_path) const {
+  const Result<std::string> medium_id = read_small_file(get_key_directory(mapped_path) / kMediumIdFileName);
+  const std::optional<HardwareIds> ids = find_hardware_ids(device_path);
+  return !medium_id.is_ok() || !ids || *medium_id == std::to_string(ids->medium_id);
+}
+
+std::optional<std::string> DriveKeys::find_recorded_device(const std::string& mapped_path) const {
+  const Result<std::string> path = read_small_file(get_key_directory(mapped_path) / kDevicePathFileName);
+  if (!path.is_ok() || !is_existing_path(*path)) return std::nullopt;
+  return *path;
+}
+
 // A copy has the same UUID, and udev links the device that it has seen last.
 std::string DriveKeys::find_device(const std::string& mapped_path, const std::string& luks_uuid) const {
   std::string link_path = get_device_link(luks_uuid);
-  const std::filesystem::path record_path = get_key_directory(mapped_path) / "device";
-  const Result<std::string> original_path = read_small_file(record_path);
-  if (!original_path.is_ok()) {
-    // The key is from an earlier release.
-    if (is_mapping_of(mapped_path, link_path))
-      std::ignore = write_private_file(record_path, find_stable_path(link_path));
-    return link_path;
-  }
+  const std::optional<std::string> recorded_path = find_recorded_device(mapped_path);
   std::error_code error;
-  if (!is_existing_path(*original_path) ||
-      std::filesystem::canonical(*original_path, error) == std::filesystem::canonical(link_path, error) ||
-      probe_drive_identity(*original_path).get_code() == ErrorCode::kTimeout)
+  if (!recorded_path ||
+      std::filesystem::canonical(*recorded_path, error) == std::filesystem::canonical(link_path, error))
     return link_path;
-  const std::optional<LuksHeader> header = read_luks_header(*original_path);
-  return header && header->uuid == luks_uuid ? *original_path : link_path;
+  if (probe_drive_identity(*recorded_path).get_code() == ErrorCode::kTimeout) return *recorded_path;
+  const std::optional<LuksHeader> header = read_luks_header(*recorded_path);
+  const bool is_original =
+      header && header->uuid == luks_uuid && may_be_recorded_medium(mapped_path, *recorded_path);
+  return is_original ? *recorded_path : link_path;
 }
 
-Status DriveKeys::unlock_drive(const std::string& mapped_path) const {
+Status DriveKeys::unlock_drive(const std::string& mapped_path, OtherDevice other_device) const {
   const bool has_mapping = is_existing_path(mapped_path);
   const Result<std::string> uuid = read_luks_uuid(mapped_path);
   if (!uuid.is_ok()) return has_mapping ? Status() : uuid.get_status();
   const std::string device_path = find_device(mapped_path, *uuid);
-  if (has_mapping) {
-    const Result<bool> is_removed = remove_stale_mapping(mapped_path, device_path);
-    if (!is_removed.is_ok() || !*is_removed) return is_removed.get_status();
+  const Result<bool> is_locked = has_mapping ? remove_stale_mapping(mapped_path, device_path) : true;
+  if (!is_locked.is_ok()) return is_locked.get_status();
+  if (*is_locked) {
+    TWINBLOCK_RETURN_IF_ERROR(open_mapping(mapped_path, device_path, other_device));
+  } else if (is_existing_path(get_key_directory(mapped_path) / kMediumIdFileName) ||
+             !is_mapping_of(mapped_path, device_path) || !probe_drive_identity(mapped_path).is_ok()) {
+    return {};
   }
+  // The key of an earlier release has no record, and a device can get another path.
+  if (const Status status = record_device(mapped_path, device_path); !status.is_ok())
+    fmt::print(stderr, "cannot record the device of {}: {}\n", mapped_path, status);
+  return {};
+}
+
+Status DriveKeys::open_mapping(const std::string& mapped_path, const std::string& device_path,
+                               OtherDevice other_device) const {
   // libcryptsetup has no timeout.
   if (probe_drive_identity(device_path).get_code() == ErrorCode::kTimeout)
     return make_error(ErrorCode::kTimeout, "{} is hung", device_path);
+  if (other_device == OtherDevice::kRefuse && !may_be_recorded_medium(mapped_path, device_path)) {
+    return make_error(ErrorCode::kNotFound,
+                      "its device is absent, and {} has other hardware ids, so it may be a copy; if it "
+                      "replaces that device, run `twinblock drive unlock --accept-new-device {}`",
+                      find_stable_path(device_path), mapped_path);
+  }
   const Result<CryptDevice> device = load_header(device_path);
   if (!device.is_ok()) return device.get_status();
   const Result<std::string> key = read_key(mapped_path);
@@ -311,9 +364,9 @@ void DriveKeys::wait_for_device(const std::string& mapped_path) const {
     std::this_thread::sleep_for(kDevicePollInterval);
     const Result<std::string> uuid = read_luks_uuid(mapped_path);
     if (!uuid.is_ok()) return;
-    const FileDescriptor device(open(get_device_link(*uuid).c_str(), O_RDONLY | O_DIRECT | O_CLOEXEC));
-    Buffer block(kBlockSize);
-    if (device.is_valid() && read(device.get(), block.data(), block.size()) > 0) return;
+    // The recorded device comes first, so that this thread blocks while it is hung.
+    const std::optional<std::string> recorded_path = find_recorded_device(mapped_path);
+    if ((recorded_path && is_readable(*recorded_path)) || is_readable(get_device_link(*uuid))) return;
   }
 }
 

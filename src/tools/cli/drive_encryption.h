@@ -24,6 +24,9 @@ std::optional<LuksHeader> read_luks_header(const std::string& device_path);
 
 class DriveKeys {
  public:
+  // A device that has the drive's UUID, but not the hardware ids that its key has recorded.
+  enum class OtherDevice : uint8_t { kRefuse, kAccept };
+
   explicit DriveKeys(const TargetConfig& config);
 
   bool has_key(const std::string& mapped_path) const;
@@ -44,7 +47,7 @@ class DriveKeys {
                         uint32_t physical_sector_bytes) const;
   // Creates the mapping, or replaces one whose device has returned under another device number. Fails with
   // kTimeout if the device is hung. Not thread-safe, as libcryptsetup is not.
-  Status unlock_drive(const std::string& mapped_path) const;
+  Status unlock_drive(const std::string& mapped_path, OtherDevice other_device) const;
   // Blocks until the device is readable, or its key is destroyed.
   void wait_for_device(const std::string& mapped_path) const;
   // Destroys the key, records that with `reason` in keys/audit.log, and removes the mapping.
@@ -52,14 +55,21 @@ class DriveKeys {
 
  private:
   std::filesystem::path get_key_directory(const std::string& mapped_path) const;
-  // The device on which the drive was encrypted, if that still has its UUID, and otherwise any that has.
+  Status record_device(const std::string& mapped_path, const std::string& device_path) const;
+  // True if the key has no record, and for any two devices without hardware ids.
+  bool may_be_recorded_medium(const std::string& mapped_path, const std::string& device_path) const;
+  std::optional<std::string> find_recorded_device(const std::string& mapped_path) const;
+  Status open_mapping(const std::string& mapped_path, const std::string& device_path,
+                      OtherDevice other_device) const;
+  // The recorded device, if that is hung or still has the drive's UUID, and otherwise any that has.
   std::string find_device(const std::string& mapped_path, const std::string& luks_uuid) const;
   bool is_name_used(const std::string& mapped_path) const;
 
   std::filesystem::path directory_;
 };
 
-// Overwrites the whole block device with zeros. A discard may leave its content readable.
+// Overwrites the block device with zeros, except for its first block. A discard may leave its content
+// readable.
 Status zero_device(const std::string& device_path);
 
 }  // namespace twinblock

@@ -21,10 +21,17 @@ namespace {
 struct KeyOptions {
   std::string config_path = kDefaultTargetConfigPath;
   std::string mapped_path;
+  std::vector<std::string> accepted_paths;
   bool skips_last_copy_check = false;
   bool is_confirmed = false;
   bool waits_for_devices = false;
 };
+
+Status check_has_key(const DriveKeys& keys, const std::string& path) {
+  if (keys.has_key(path)) return {};
+  return make_error(ErrorCode::kNotFound,
+                    "this server has no key for {}; expected /dev/mapper/twinblock-NAME", quote_text(path));
+}
 
 Status check_key_is_unlisted(const TargetConfig& config, const std::string& mapped_path) {
   for (const std::string& path : config.drive_paths) {
@@ -90,9 +97,7 @@ Status destroy_unused_key(const KeyOptions& options, const GlobalOptions& global
   if (!config.is_ok()) return config.get_status();
   const DriveKeys keys(*config);
   const std::string& path = options.mapped_path;
-  if (!keys.has_key(path))
-    return make_error(ErrorCode::kNotFound,
-                      "this server has no key for {}; expected /dev/mapper/twinblock-NAME", quote_text(path));
+  TWINBLOCK_RETURN_IF_ERROR(check_has_key(keys, path));
   if (!options.is_confirmed)
     TWINBLOCK_RETURN_IF_ERROR(confirm_on_terminal(fmt::format("Make all data of {} unreadable?", path)));
   TWINBLOCK_RETURN_IF_ERROR(check_key_is_unlisted(*config, path));
@@ -116,11 +121,14 @@ Status unlock_drives(const KeyOptions& options, const GlobalOptions& global) {
   const Result<TargetConfig> config = load_target_config(options.config_path);
   if (!config.is_ok()) return config.get_status();
   const DriveKeys keys(*config);
+  for (const std::string& path : options.accepted_paths) TWINBLOCK_RETURN_IF_ERROR(check_has_key(keys, path));
   std::mutex mutex;
   const auto unlock_drive = [&](const std::string& mapped_path) {
+    using enum DriveKeys::OtherDevice;
+    const auto other_device = std::ranges::count(options.accepted_paths, mapped_path) > 0 ? kAccept : kRefuse;
     for (std::string last_error;; keys.wait_for_device(mapped_path)) {
       const std::scoped_lock lock(mutex);
-      const Status status = keys.unlock_drive(mapped_path);
+      const Status status = keys.unlock_drive(mapped_path, other_device);
       if (status.is_ok()) return true;
       if (std::exchange(last_error, status.get_message()) != status.get_message())
         fmt::print(stderr, "cannot unlock {}: {}\n", mapped_path, status);
@@ -155,6 +163,10 @@ const CommandRegistration kRegistration([](CommandLine& command_line) {
   }
   unlock.add_flag("--wait", options->waits_for_devices,
                   "Wait without a timeout for each device that is absent or hung");
+  unlock
+      .add_option("--accept-new-device", options->accepted_paths,
+                  "State that the device with the UUID of this drive replaces its recorded device")
+      ->type_name("MAPPING");
   destruction.add_option("PATH", options->mapped_path, "/dev/mapper/twinblock-NAME")
       ->required()
       ->check(make_nonempty_validator());
