@@ -54,6 +54,7 @@ void NbdNames::add_restriction(const std::string& name, const pb::NbdNameRestric
   restriction.set_allows_writes(restriction.allows_writes() && addition.allows_writes());
   restriction.set_has_only_local_clients(restriction.has_only_local_clients() &&
                                          addition.has_only_local_clients());
+  restriction.set_is_adopted(restriction.is_adopted() || addition.is_adopted());
   if (restriction.volume_uuid() != addition.volume_uuid()) restriction.clear_volume_uuid();
 }
 

@@ -46,7 +46,8 @@ RestrictionTable list_crash_restrictions(const pb::DaemonState& state, ClientSco
   if (scope == ClientScope::kRemote) remove_local_restrictions(restricted_state);
   RestrictionTable restrictions;
   for (const auto& [name, fields] : restricted_state.nbd_name_restrictions())
-    restrictions[name] = {fields.volume_uuid(), fields.allows_writes(), fields.has_only_local_clients()};
+    restrictions[name] = {fields.volume_uuid(), fields.allows_writes(), fields.has_only_local_clients(),
+                          fields.is_adopted()};
   return restrictions;
 }
 
@@ -58,6 +59,7 @@ pb::DaemonState encode_restrictions(const RestrictionTable& restrictions) {
     restriction.set_volume_uuid(fields.volume_uuid);
     restriction.set_allows_writes(fields.allows_writes);
     restriction.set_has_only_local_clients(fields.has_only_local_clients);
+    restriction.set_is_adopted(fields.is_adopted);
   }
   return state;
 }

@@ -17,6 +17,7 @@ struct NameRestriction {
   std::string volume_uuid;
   bool allows_writes = false;
   bool has_only_local_clients = false;
+  bool is_adopted = false;
 
   bool operator==(const NameRestriction&) const = default;
 };

@@ -29,7 +29,7 @@ RestrictionBackup::RestrictionBackup(Environment& environment, DaemonPlatform& p
     : environment_(environment),
       platform_(platform),
       node_(node),
-      key_(compute_socket_checksum(nbd_socket_path)),
+      socket_checksum_(compute_socket_checksum(nbd_socket_path)),
       discards_stored_record_(discards_stored_record),
       adopt_(std::move(adopt)) {
   // A request in progress is sent to that leader anyway.
@@ -69,7 +69,7 @@ Task<Status> RestrictionBackup::synchronize(Duration timeout) {
 
 Task<> RestrictionBackup::run_updates() {
   co_await sleep_for(environment_, 0s);  // Concurrent changes share one request.
-  while (!has_stored_record() && !is_used_by_other_daemon_) {
+  while (!has_stored_record()) {
     last_status_ = co_await (is_loaded_ ? store_record() : load_record());
     is_unsupported_ = last_status_.get_code() == ErrorCode::kUnsupportedVersion;
     completions_.notify_all();
@@ -79,36 +79,49 @@ Task<> RestrictionBackup::run_updates() {
 
 Task<Status> RestrictionBackup::load_record() {
   pb::NodeRecordRequest request;
-  request.set_key(key_);
+  request.set_key(get_key());
   const auto reply = co_await node_.access_node_record(std::move(request), kCallTimeout);
   if (!reply.is_ok()) co_return reply.get_status();
-  if (reply->has_running_writer()) {
-    spdlog::warn("another daemon has this node name and NBD socket path; do not delete the state directory");
-    is_used_by_other_daemon_ = true;
-    co_return {};
-  }
+  replaced_records_.clear();
+  for (const pb::RelatedNodeRecord& record : reply->records())
+    TWINBLOCK_CO_RETURN_IF_ERROR(adopt_record(record));
+  if (reply->records().empty()) stored_content_ = {content_.state_id};
+  is_loaded_ = true;
+  co_return {};
+}
+
+Status RestrictionBackup::adopt_record(const pb::RelatedNodeRecord& record) {
   pb::DaemonState state;
-  if (!state.ParseFromString(reply->value()))
-    co_return {ErrorCode::kDataLoss, "the manager's record of the NBD export names is damaged"};
-  if (reply->value().empty()) {
-    stored_content_ = {content_.state_id};
-  } else if (state.state_id() != content_.state_id && !discards_stored_record_) {
+  if (!state.ParseFromString(record.value()))
+    return {ErrorCode::kDataLoss, "the manager's record of the NBD export names is damaged"};
+  bool is_replaced = !record.has_running_writer() && record.key() != get_key();
+  if (state.state_id() != content_.state_id && !discards_stored_record_) {
+    // Another boot id can also be that of another host, whose daemon then needs the record.
+    const size_t stored_count = state.nbd_name_restrictions().size();
     if (platform_.is_from_earlier_boot(state)) remove_local_restrictions(state);
-    if (!state.nbd_name_restrictions().empty()) {
+    is_replaced &= state.nbd_name_restrictions().size() == stored_count;
+    pb::DaemonState adopted_state;
+    for (auto& [name, restriction] : *state.mutable_nbd_name_restrictions()) {
+      if (record.has_running_writer() && !restriction.is_adopted()) continue;
+      restriction.set_is_adopted(true);
+      (*adopted_state.mutable_nbd_name_restrictions())[name] = restriction;
+    }
+    if (!adopted_state.nbd_name_restrictions().empty()) {
       spdlog::warn(
           "the state of an earlier daemon at this NBD socket is missing, so the exports that its clients "
           "could reach get new names. To keep the names, stop those clients and pass --forget-nbd-clients");
+      TWINBLOCK_RETURN_IF_ERROR(adopt_(adopted_state));
     }
-    TWINBLOCK_CO_RETURN_IF_ERROR(adopt_(state));
   }
-  is_loaded_ = true;
-  co_return {};
+  if (is_replaced) replaced_records_.push_back(record);
+  return {};
 }
 
 Task<Status> RestrictionBackup::store_record() {
   const Content content = content_;
   pb::NodeRecordRequest request;
-  request.set_key(key_);
+  request.set_key(get_key());
+  request.mutable_removals()->Assign(replaced_records_.begin(), replaced_records_.end());
   pb::NodeRecord& record = *request.mutable_replacement();
   if (!content.restrictions.empty()) {
     pb::DaemonState state = encode_restrictions(content.restrictions);
@@ -122,6 +135,7 @@ Task<Status> RestrictionBackup::store_record() {
   const auto reply = co_await node_.access_node_record(std::move(request), kCallTimeout);
   if (!reply.is_ok()) co_return reply.get_status();
   stored_content_ = content;
+  replaced_records_.clear();
   last_successful_store_ = started_store_count_;
   co_return {};
 }

@@ -1,6 +1,8 @@
 // F3: a supervisor or a reboot can delete all files of a daemon while its NBD clients try to reconnect. So
-// the manager keeps, for each node name and socket path, the restrictions of NBD names that a crash would
-// leave. A daemon adopts them if they are not from its own state.
+// the manager keeps, for each node name, socket path and state, the restrictions of NBD names that a crash
+// would leave. A daemon adopts those of the other states whose daemons do not run, and replaces their
+// records. Containers can share the name and the path, so the adopter may be the wrong one. Each later daemon
+// therefore also takes what a running one has adopted.
 #pragma once
 
 #include "client/control/client_node.h"
@@ -26,7 +28,7 @@ class RestrictionBackup {
   // Call it with each saved state. The manager is updated in the background.
   void update_state(const pb::DaemonState& state);
   // Whether the manager has the last state, or can keep none.
-  bool is_current() const { return !is_required_ || is_unavailable() || has_stored_record(); }
+  bool is_current() const { return !is_required_ || is_unsupported_ || has_stored_record(); }
   // Precondition: update_state() was called.
   // Completes once the stored restrictions are adopted, and the manager has that state or a later one.
   Task<Status> synchronize(Duration timeout);
@@ -40,27 +42,28 @@ class RestrictionBackup {
     bool operator==(const Content&) const = default;
   };
 
-  bool is_unavailable() const { return is_unsupported_ || is_used_by_other_daemon_; }
+  uint64_t get_key() const { return (content_.state_id & ~uint64_t{UINT32_MAX}) | socket_checksum_; }
   bool has_stored_record() const { return is_loaded_ && stored_content_ == content_; }
   void start_updates();
   Task<> run_updates();
   Task<Status> load_record();
+  Status adopt_record(const pb::RelatedNodeRecord& record);
   Task<Status> store_record();
 
   Environment& environment_;
   DaemonPlatform& platform_;
   ClientNode& node_;
-  uint64_t key_;
+  uint32_t socket_checksum_;
   bool discards_stored_record_;
   AdoptCallback adopt_;
   Content content_;
   std::optional<Content> stored_content_;
+  std::vector<pb::RelatedNodeRecord> replaced_records_;  // The next store removes them.
   uint64_t started_store_count_ = 0;
   uint64_t last_successful_store_ = 0;
   bool is_required_ = discards_stored_record_;  // A daemon without NBD exports sends no request.
   bool is_loaded_ = false;
   bool is_unsupported_ = false;
-  bool is_used_by_other_daemon_ = false;  // As in two containers.
   Status last_status_;
   WaitQueue completions_{environment_};
   TaskScope updates_{environment_};

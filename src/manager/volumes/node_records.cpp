@@ -14,8 +14,8 @@ constexpr Duration kContactPollInterval = 100ms;
 
 // The session of a process that has lost its power or network stays for a while, so only a later message
 // counts. One that has waited in its socket does not.
-Task<bool> has_running_writer(ClusterState& state, SessionId reader_id, pb::NodeRecord record) {
-  const TimePoint start_time = state.get_time();
+Task<bool> has_running_writer(ClusterState& state, SessionId reader_id, const pb::NodeRecord& record,
+                              TimePoint start_time) {
   for (;; co_await sleep_for(state.environment, kContactPollInterval)) {
     bool has_session = false;
     for (const uint64_t id : record.attachment_ids()) {
@@ -29,10 +29,42 @@ Task<bool> has_running_writer(ClusterState& state, SessionId reader_id, pb::Node
   }
 }
 
+std::string make_record_path(const std::string& prefix, uint64_t key) {
+  return fmt::format("{}{:016x}", prefix, key);
+}
+
+auto list_records(ClusterState& state, const std::string& prefix) {
+  return std::ranges::subrange(state.node_records.lower_bound(prefix),
+                               state.node_records.lower_bound(prefix + '~')) |
+         std::views::values;
+}
+
+void remove_record(ClusterState& state, const std::string& path) {
+  pb::NodeRecord removal;
+  removal.set_path(path);
+  state.set_node_record(std::move(removal));
+}
+
+Task<pb::NodeRecordReply> read_related_records(ClusterState& state, SessionId reader_id, std::string prefix,
+                                               uint64_t key) {
+  const std::string suffix = fmt::format("{:08x}", static_cast<uint32_t>(key));
+  std::vector<pb::NodeRecord> records;
+  for (const NodeRecord& record : list_records(state, prefix)) {
+    if (record.stored->path().ends_with(suffix)) records.push_back(*record.stored);
+  }
+  const TimePoint start_time = state.get_time();
+  pb::NodeRecordReply reply;
+  for (const pb::NodeRecord& record : records) {
+    pb::RelatedNodeRecord& related = *reply.add_records();
+    related.set_key(std::strtoull(record.path().substr(prefix.size()).c_str(), nullptr, 16));
+    related.set_value(record.value());
+    related.set_has_running_writer(co_await has_running_writer(state, reader_id, record, start_time));
+  }
+  co_return reply;
+}
+
 void limit_record_count(ClusterState& state, const std::string& prefix) {
-  auto records = std::ranges::subrange(state.node_records.lower_bound(prefix),
-                                       state.node_records.lower_bound(prefix + '~')) |
-                 std::views::values;
+  auto records = list_records(state, prefix);
   if (std::cmp_less(std::ranges::distance(records), kMaxRecordCountPerNode)) return;
   const auto get_rank = [&](const NodeRecord& record) {
     const auto has_session = [&](uint64_t id) {
@@ -42,11 +74,9 @@ void limit_record_count(ClusterState& state, const std::string& prefix) {
     return std::pair(std::ranges::any_of(record.stored->attachment_ids(), has_session),
                      record.stored->revision());
   };
-  pb::NodeRecord removal;
-  removal.set_path((*std::ranges::min_element(records, {}, get_rank)).stored->path());
-  spdlog::warn("removing the node record {}: its node has {} of them", removal.path(),
-               kMaxRecordCountPerNode);
-  state.set_node_record(std::move(removal));
+  const std::string path = (*std::ranges::min_element(records, {}, get_rank)).stored->path();
+  spdlog::warn("removing the node record {}: its node has {} of them", path, kMaxRecordCountPerNode);
+  remove_record(state, path);
 }
 
 }  // namespace
@@ -57,15 +87,10 @@ Task<Result<pb::ControlMessage>> access_node_record(ClusterState& state, Session
   if (node == state.nodes.end())
     co_return Status(ErrorCode::kNotLeader, "the node has not registered with this leader");
   const std::string prefix = node->second.name + '/';
-  const std::string path = fmt::format("{}{:016x}", prefix, request.key());
-  const auto entry = state.node_records.find(path);
-  const bool exists = entry != state.node_records.end();
   pb::ControlMessage message;
   pb::NodeRecordReply& reply = *message.mutable_node_record_reply();
   if (!request.has_replacement()) {
-    if (!exists) co_return message;
-    reply.set_value(entry->second.stored->value());
-    reply.set_has_running_writer(co_await has_running_writer(state, session_id, *entry->second.stored));
+    reply = co_await read_related_records(state, session_id, prefix, request.key());
     co_return message;
   }
   pb::NodeRecord& record = *request.mutable_replacement();
@@ -73,6 +98,15 @@ Task<Result<pb::ControlMessage>> access_node_record(ClusterState& state, Session
     co_return make_error(ErrorCode::kInvalidArgument, "the node record has {} bytes, and the limit is {}",
                          size_bytes, kMaxRecordBytes);
   }
+  for (const pb::RelatedNodeRecord& removal : request.removals()) {
+    const std::string path = make_record_path(prefix, removal.key());
+    const auto entry = state.node_records.find(path);
+    if (entry != state.node_records.end() && entry->second.stored->value() == removal.value())
+      remove_record(state, path);
+  }
+  const std::string path = make_record_path(prefix, request.key());
+  const auto entry = state.node_records.find(path);
+  const bool exists = entry != state.node_records.end();
   if (!exists && record.value().empty()) co_return message;
   // Each node repeats its records to a new leader.
   if (exists && record.value() == entry->second.stored->value() &&

@@ -6,6 +6,7 @@ import nbd
 import pytest
 
 from frontend_support import Daemon, connect_nbd
+from harness.known_issue import expect_defect, known_issue
 from harness.machine import TWINBLOCK, wait_until
 from pipelined_nbd_support import OLD_BLOCK, PipelinedNbdClient
 from recovery_support import lose_and_recover_metadata
@@ -91,15 +92,42 @@ def test_client_reaches_no_other_volume_after_the_loss_of_the_state(cluster, exp
         connect_nbd(daemon.get_uri(export_name))
 
 
-def test_running_daemon_with_the_same_node_name_and_socket_path_restricts_no_name(cluster):
-    """As in two containers."""
-    cluster.create_volume("volume")
+def serve_in_container(cluster, volume_name, *arguments):
+    """Each call has the same node name and socket path, and no files. Returns the process and its endpoints."""
     directory = cluster.work_directory / "private"
-    directory.mkdir()
-    script = 'mount -t tmpfs tmpfs "$0" && exec "$@"'
-    command = [TWINBLOCK, "serve", "volume", "--mode", "shared", "--node", "node", "--nbd", directory / "nbd"]
-    outputs = []
-    for _ in range(2):
-        server = cluster.spawn("serve", ["unshare", "--mount", "sh", "-c", script, directory, *command])
-        outputs.append(wait_until(server.stdout_path.read_text, "the endpoints"))
+    directory.mkdir(exist_ok=True)
+    script = 'mount -t tmpfs tmpfs "$0" && TWINBLOCK_PERSISTENT_DIRECTORY="$0" exec "$@"'
+    command = [TWINBLOCK, "serve", volume_name, *arguments, "--node", "node", "--nbd", directory / "nbd"]
+    server = cluster.spawn("serve", ["unshare", "--mount", "sh", "-c", script, directory, *command])
+    return server, wait_until(server.stdout_path.read_text, "the endpoints")
+
+
+def test_running_daemon_with_the_same_node_name_and_socket_path_restricts_no_name(cluster):
+    cluster.create_volume("volume")
+    outputs = [serve_in_container(cluster, "volume", "--mode", "shared")[1] for _ in range(2)]
     assert outputs[0] == outputs[1]
+
+
+@pytest.mark.parametrize("neighbor_start", ["before", "after"])
+def test_restriction_outlasts_the_state_beside_a_daemon_with_the_same_name_and_path(cluster, neighbor_start):
+    for name in ("volume", "other"):
+        cluster.create_volume(name)
+    if neighbor_start == "before":
+        serve_in_container(cluster, "other")
+    server, endpoints = serve_in_container(cluster, "volume")
+    assert "///volume?" in endpoints
+    server.kill()
+    if neighbor_start == "after":
+        serve_in_container(cluster, "other")
+    assert "///volume~" in serve_in_container(cluster, "volume", "--preempt")[1]
+
+
+@known_issue("a daemon that loses its state while the metadata is lost gives an old client its new export")
+def test_restriction_outlasts_the_state_and_the_metadata(cluster):
+    daemon = start_daemon(cluster)
+    crash_with_client(daemon)
+    lose_and_recover_metadata(cluster)
+    daemon.start_without_state()
+    export_name = daemon.attach("volume", preempt=True)["nbd_export"]
+    with expect_defect():
+        assert export_name != "volume"
