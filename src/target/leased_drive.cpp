@@ -76,7 +76,10 @@ Task<Status> LeasedDrive::acquire_lease(std::string drive_uuid, NoSpaceCallback 
     const Status status = co_await write_nonce(drive, NonceSlot::kTakeoverRequest, nonce_, target_name_);
     if (!status.is_ok()) co_return make_unknown_owner_error(status);
     co_await sleep_for(environment_, kTakeoverDelay);
-    TWINBLOCK_CO_RETURN_IF_ERROR(co_await check_request());
+    const Status request_status = co_await check_request();
+    if (request_status.get_code() == ErrorCode::kIoError && !request.is_ok() && owner.is_ok())
+      co_return co_await displace_owner(drive);
+    TWINBLOCK_CO_RETURN_IF_ERROR(request_status);
   }
   host_locks_.set_lock(nonce_, true);
   is_nonce_stored_ = (co_await write_nonce(drive, NonceSlot::kTarget, nonce_, target_name_)).is_ok();
@@ -84,6 +87,24 @@ Task<Status> LeasedDrive::acquire_lease(std::string drive_uuid, NoSpaceCallback 
     // An owner that erases the request after this read finds the new nonce.
     TWINBLOCK_CO_RETURN_IF_ERROR(co_await check_request());
   }
+  tasks_.spawn(renew_periodically());
+  co_return Status();
+}
+
+// An owner cannot refuse through a defective request slot, but it fails the drive once it finds another
+// nonce.
+Task<Status> LeasedDrive::displace_owner(Drive& drive) {
+  host_locks_.set_lock(nonce_, true);
+  // The request comes last, because a slow owner that finds it erased does not read the other slot.
+  for (const NonceSlot slot : {NonceSlot::kTarget, NonceSlot::kTakeoverRequest}) {
+    if (const Status status = co_await write_nonce(drive, slot, nonce_, target_name_); !status.is_ok())
+      co_return make_unknown_owner_error(status);
+  }
+  co_await sleep_for(environment_, kTakeoverDelay);
+  const Result<uint64_t> owner = co_await read_nonce(*drive_, NonceSlot::kTarget);
+  if (!owner.is_ok()) co_return make_unknown_owner_error(owner.get_status());
+  if (*owner != nonce_) co_return make_busy_error("a second path to");
+  is_nonce_stored_ = true;
   tasks_.spawn(renew_periodically());
   co_return Status();
 }

@@ -63,6 +63,7 @@ class LeasedDrive final : public WriteFilteringDrive {
   }
   bool is_foreign(const Result<uint64_t>& nonce) const;
   Task<Status> check_request();
+  Task<Status> displace_owner(Drive& drive);
   bool is_write_waiting() const { return last_required_time_ >= lease_end_time_; }
   Task<Status> wait_for_readable_slot();
   // Erases a takeover request by overwriting it with nonce_, and rewrites a slot that is unreadable.

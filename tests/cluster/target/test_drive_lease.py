@@ -7,7 +7,6 @@ import pytest
 
 from drive_support import list_drive_states
 from harness.filtered_drive import FilteredDrive
-from harness.known_issue import expect_defect, known_issue
 from harness.machine import wait_until
 from harness.media import attach_loop_device
 from operations_support import edit_config
@@ -83,7 +82,6 @@ def test_unreadable_lease_sector_is_rewritten(start_cluster, offset_bytes):
         assert list_drive_states(cluster, TARGET) == ["up"]
 
 
-@known_issue("a rebooted target refuses a drive whose sector for lease requests stays unreadable")
 def test_drive_with_a_defective_lease_sector_opens_after_a_reboot(start_cluster):
     cluster = start_cluster(targets=2, drive_size="256M", groups_per_volume=1)
     with inject_read_faults(cluster) as fault_directory:
@@ -101,8 +99,9 @@ def test_drive_with_a_defective_lease_sector_opens_after_a_reboot(start_cluster)
             "the result of the open",
             30,
         )
-        with expect_defect():
-            assert refusal not in process.stderr_path.read_text()
+        assert refusal not in process.stderr_path.read_text()
+        fill_volume(cluster, cluster.create_volume("data", "16M"), MIB)
+        assert list_drive_states(cluster, TARGET) == ["up"]
 
 
 def test_second_process_of_a_target_with_other_host_locks_is_refused(start_cluster, exit_stack):

@@ -18,6 +18,26 @@ class NoHostLocks final : public HostLocks {
   bool is_held_by_other_process(uint64_t /*lock_id*/) override { return false; }
 };
 
+// Its slot for takeover requests stays unreadable after a write.
+class DefectiveRequestSlotDrive final : public WriteFilteringDrive {
+ public:
+  explicit DefectiveRequestSlotDrive(std::unique_ptr<Drive> drive)
+      : WriteFilteringDrive(*drive), owned_drive_(std::move(drive)) {}
+
+  Task<Status> read_uncached(uint64_t offset_bytes, MutableByteSpan data) override {
+    if (offset_bytes == uint64_t{to_integer(NonceSlot::kTakeoverRequest)} * kBlockSize)
+      co_return ErrorCode::kIoError;
+    co_return co_await drive_->read_uncached(offset_bytes, data);
+  }
+  Task<Status> write_durably(uint64_t offset_bytes, ByteSpan data) override {
+    return drive_->write_durably(offset_bytes, data);
+  }
+  Task<Status> write(std::span<const DriveWrite> writes) override { return drive_->write(writes); }
+
+ private:
+  std::unique_ptr<Drive> owned_drive_;
+};
+
 class LeasedDriveTest : public testing::Test {
  protected:
   LeasedDriveTest() {
@@ -78,6 +98,17 @@ TEST_F(LeasedDriveTest, UnreadableSlotsAdmitNoSecondWriter) {
   make_slots_unreadable();
   const bool is_acquired = simulation.run_task(contender.acquire_lease(kDriveUuid, {})).is_ok();
   EXPECT_NE(is_acquired, can_write(owner));
+}
+
+// The owner reads both slots. On a slow drive, it skips its own while the request is erased.
+TEST_F(LeasedDriveTest, TakeoverWithoutAReadableRequestStopsTheOwner) {
+  disk->faults.extra_read_latency = 300ms;
+  LeasedDrive successor(second_process,
+                        std::make_unique<DefectiveRequestSlotDrive>(disk->open(second_process)), locks,
+                        "second");
+  ASSERT_TRUE(simulation.run_task(successor.acquire_lease(kDriveUuid, {})).is_ok());
+  EXPECT_FALSE(can_write(owner));
+  EXPECT_TRUE(can_write(successor));
 }
 
 TEST_F(LeasedDriveTest, UnreadableSlotsHideNoTakeover) {
