@@ -139,19 +139,24 @@ def test_reload_keeps_a_drive_whose_absolute_path_became_relative(start_cluster)
     assert list_drive_states(cluster, TARGET) == ["up", "up"]
 
 
-def test_reload_keeps_a_drive_whose_path_became_a_link(start_cluster):
+@pytest.mark.parametrize("keeps_old_name", [True, False], ids=["link", "rename"])
+def test_reload_keeps_a_drive_whose_path_became_a_link(start_cluster, keeps_old_name):
     cluster = start_cluster(targets=2, drive_size="256M")
-    (cluster.directory / TARGET / "link.img").symlink_to(cluster.get_drive_path(TARGET))
     cluster.run("drive", "add", TARGET, cluster.get_drive_path(TARGET, 2), size="256M")
+    if keeps_old_name:
+        (cluster.directory / TARGET / "link.img").symlink_to(cluster.get_drive_path(TARGET))
+    else:
+        cluster.get_drive_path(TARGET).rename(cluster.directory / TARGET / "link.img")
     reload_target(cluster, "drive-1.img", "link.img")
     wait_for_drive(cluster, "drive-2.img", "up")
-    drive_states = list_drive_states(cluster, TARGET)
-    assert drive_states == ["up", "up"]
+    # The status of a local cluster also lists each configured path that leads to no reported one.
+    configured_states = [] if keeps_old_name else ["unknown"]
+    assert list_drive_states(cluster, TARGET) == [*configured_states, "up", "up"]
 
     cluster.run("drive", "add", TARGET, cluster.get_drive_path(TARGET, 3), size="256M")
     reload_target(cluster)
     wait_for_drive(cluster, "drive-3.img", "up")
-    assert list_drive_states(cluster, TARGET) == ["up", "up", "up"]
+    assert list_drive_states(cluster, TARGET) == [*configured_states, "up", "up", "up"]
 
 
 @needs_previous_release
