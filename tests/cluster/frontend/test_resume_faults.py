@@ -1,17 +1,23 @@
 """A second fault while the node daemon resumes its exports."""
 
 import contextlib
+import os
 import re
 import select
+import signal
 import socket
+import struct
 import threading
 
 import nbd
 import pytest
 
 from frontend_support import Daemon, connect_nbd, run_program
-from harness.machine import wait_until
+from harness.known_issue import expect_defect, known_issue
+from harness.machine import TWINBLOCK, wait_until
+from harness.releases import PREVIOUS_TWINBLOCK, needs_previous_release
 from operations_support import issue_credential, write_client_config
+from pipelined_nbd_support import PipelinedNbdClient
 
 BLOCK = b"x" * 4096
 
@@ -119,14 +125,19 @@ def test_corrupt_tls_record_fails_no_resuming_export(start_cluster):
     assert_export_resumes(daemon)
 
 
-def test_io_after_a_crash_without_a_manager_ends_within_its_timeout(cluster, daemon):
+def connect_through_qemu(cluster, daemon):
+    """QEMU holds the requests of the returned handle until it can reconnect."""
     options = (
         f"driver=nbd,server.type=unix,server.path={daemon.socket_path},export=volume,reconnect-delay=600"
     )
     relay_path = cluster.work_directory / "qemu.sock"
     cluster.spawn("qemu", ["qemu-nbd", "--socket", relay_path, "--image-opts", options])
     wait_until(relay_path.exists, "the socket of qemu-nbd")
-    handle = connect_nbd(f"nbd+unix:///?socket={relay_path}")
+    return connect_nbd(f"nbd+unix:///?socket={relay_path}")
+
+
+def test_io_after_a_crash_without_a_manager_ends_within_its_timeout(cluster, daemon):
+    handle = connect_through_qemu(cluster, daemon)
     daemon.process.kill()
     cluster.pause(*cluster.list_process_ids("manager"))
     handle.aio_zero(len(BLOCK), 0)
@@ -183,3 +194,73 @@ def test_stop_of_an_export_that_waits_for_a_manager_fails_its_io(cluster, daemon
     with pytest.raises(nbd.Error):
         wait_for_reply(handle, cookie)
     assert "no manager has confirmed the fence" in daemon.process.stderr_path.read_text()
+
+
+def restart_without_a_manager(cluster, daemon):
+    """A restart needs a manager for its approval, so a stalled client delays the rest until they are paused."""
+    daemon.attach(cluster.create_volume("stalled"))
+    client = PipelinedNbdClient(daemon.socket_path, "stalled")
+    client.socket.sendall(struct.pack(">IHHQQI", 0x25609513, 0, 1, 1, 0, 64 << 20) + bytes(1 << 20))
+    os.kill(daemon.process.pid, signal.SIGUSR1)
+    wait_until(lambda: not (daemon.state_directory / "control.sock").exists(), "the restart")
+    cluster.pause(*cluster.list_process_ids("manager"))
+    client.socket.close()
+
+
+def assert_request_ends(cluster, handle, end_other_fault=lambda: None):
+    """Precondition: the managers are paused. After the faults, the request must end in any case."""
+    cookie = handle.aio_zero(len(BLOCK), 0)
+    has_reply = select.select([handle.aio_get_fd()], [], [], 14)[0]
+    cluster.resume(*cluster.list_process_ids("manager"))
+    end_other_fault()
+    with contextlib.suppress(nbd.Error):
+        wait_for_reply(handle, cookie)
+    with expect_defect():
+        assert has_reply
+
+
+@known_issue("without a manager, IO has no timeout if the export cannot start on its saved record")
+@pytest.mark.parametrize(
+    "cause", ["unsaved-state", "added-volume", pytest.param("earlier-release", marks=needs_previous_release)]
+)
+def test_io_after_a_crash_without_a_manager_has_a_timeout_in_every_start(cluster, cause):
+    if cause == "earlier-release":
+        cluster.binary_path = PREVIOUS_TWINBLOCK
+    daemon = Daemon(cluster)
+    cluster.binary_path = TWINBLOCK
+    daemon.attach(cluster.create_volume("volume"))
+    handle = connect_through_qemu(cluster, daemon)
+    added_names = [cluster.create_volume("added")] if cause == "added-volume" else []
+    daemon.process.kill()
+    cluster.pause(*cluster.list_process_ids("manager"))
+    blocked_path = daemon.state_directory / "exports.state.tmp"
+    if cause == "unsaved-state":
+        blocked_path.mkdir()
+    daemon.process = cluster.spawn(daemon.node, [TWINBLOCK, *daemon.process.popen.args[1:], *added_names])
+
+    def repair_state_directory():
+        if cause == "unsaved-state":
+            daemon.process.kill()
+            blocked_path.rmdir()
+            daemon.start()
+
+    assert_request_ends(cluster, handle, repair_state_directory)
+
+
+@known_issue("without a manager, a shared export has no timeout after a planned restart")
+def test_io_of_a_shared_export_has_a_timeout_after_a_restart_without_a_manager(cluster):
+    daemon = Daemon(cluster)
+    daemon.attach(cluster.create_volume("volume"), mode="shared")
+    handle = connect_nbd(daemon.get_uri("volume"))
+    restart_without_a_manager(cluster, daemon)
+    wait_until(lambda: "no manager has resumed" in daemon.process.stderr_path.read_text(), "the next process")
+    assert_request_ends(cluster, handle)
+
+
+@known_issue("an export that waits for a manager can be neither detached nor restarted")
+def test_export_that_waits_for_a_manager_allows_a_detach_and_a_restart(cluster, daemon):
+    connect_without_a_manager(cluster, daemon).shutdown()
+    commands = [("daemon", "restart"), ("detach", "volume")]
+    errors = [daemon.run(*command, check=False, timeout_seconds=60).stderr for command in commands]
+    with expect_defect():
+        assert not any("is resuming" in error for error in errors)
