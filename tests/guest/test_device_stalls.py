@@ -28,19 +28,28 @@ def test_ublk_request_during_a_planned_restart_gets_no_new_timeout(cluster, node
 
 
 @pytest.mark.extended
-@known_issue("a daemon crash during the resize of an nbd-device stalls it for 30 s", is_strict=False)
+@known_issue("a daemon crash during the resize of an nbd-device stalls it for 30 s")
 def test_nbd_device_resumes_at_once_after_a_crash_during_its_resize(cluster, node):
     device = node.attach_device(cluster.create_volume("volume"), "nbd-device")
     # This delays the read that the resize keeps in flight.
     cluster.run("volume", "update", "volume", bandwidth_limit="16K")
-    node.start_job("slow", f"dd if={device} of=/dev/null bs=128k skip=1 count=10 iflag=direct")
+    node.start_job("earlier", f"dd if={device} of=/dev/null bs=128k skip=1 count=10 iflag=direct")
     wait_until(lambda: node.read_block_statistics(device)[1] == 1, "the slow read")
     cluster.run("volume", "resize", "volume", size="384M")
-    wait_until(lambda: node.read_block_statistics(device)[1] == 2, "the read of the resize")
+    # Only a request that starts during the resize has its timeout.
+    node.run_script(
+        f"""
+        pid=$(<daemon.pid)
+        until read -r timeout_ms </sys/block/$(basename {device})/queue/io_timeout; [ $timeout_ms = 30000 ]; do :; done
+        kill -STOP $pid
+        """
+    )
+    node.start_job("slow", f"dd if={device} of=/dev/null bs=4k skip=1024 count=1 iflag=direct")
+    wait_until(lambda: node.read_block_statistics(device)[1] >= 2, "the read during the resize")
     node.signal_daemon("KILL")
     cluster.run("volume", "update", "volume", bandwidth_limit="0")
     node.start_daemon()
     start_time = time.monotonic()
     assert node.wait_for_job("slow")[0] == 0
     with expect_defect():
-        assert time.monotonic() - start_time < 20
+        assert time.monotonic() - start_time < 10

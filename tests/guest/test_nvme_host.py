@@ -43,17 +43,20 @@ def test_command_that_waits_for_a_limit_outlasts_the_default_timeout(cluster, st
     assert "error recovery" not in node.run_script("dmesg")
 
 
-# Not strict: on a slow machine, the read may start only after the disconnect.
-@known_issue("Linux ends the commands of a controller that it deletes only at their timeout", is_strict=False)
+@known_issue("Linux ends the commands of a controller that it deletes only at their timeout")
 @pytest.mark.extended
 def test_read_ends_although_the_daemon_crashes_during_a_disconnect(cluster, start_nodes):
     node, device = attach_with_udev_rule(cluster, start_nodes, default_timeout_seconds=8)
     cluster.run("volume", "update", "volume", bandwidth_limit="16K")
-    node.start_job("reader", f"dd if={device} of=/dev/null bs=1M count=8 iflag=direct")
-    node.run_script("sleep 2")
-    node.start_job("disconnect", "nvme disconnect-all")
+    node.start_job("reader", f"dd if={device} of=/dev/null bs=1M iflag=direct")
+    # The disconnect starts once the limit delays a read, which it then does for a minute.
     node.run_script(
-        "until grep -q deleting /sys/class/nvme/nvme0/state || [ -s disconnect.status ]; do :; done"
+        """
+        count_reads() { awk '{ completed += $1; running += $9 } END { print completed, running }' /sys/block/nvme*/stat; }
+        until counts=$(count_reads); sleep 2; [[ $counts != *" 0" && $counts = "$(count_reads)" ]]; do :; done
+        nvme disconnect-all &>/dev/null &
+        until grep -q deleting /sys/class/nvme/nvme0/state; do :; done
+        """
     )
     node.signal_daemon("KILL")
     node.run_script("for _ in $(seq 15); do [ -s reader.status ] || sleep 1; done")

@@ -120,9 +120,12 @@ def kill_during_partition_scan(cluster, node, killed_processes):
     devices = start_writers(cluster, node)
     cluster.run("volume", "update", cluster.create_volume("scanned"), bandwidth_limit="4K")
     node.start_job("attach", "twinblock attach scanned --frontend ublk")
+    # The limit delays each read by a second, and the stop keeps the scan from ending before the kill.
     node.run_script(
-        """
-        until read -r read_count _ </sys/block/ublkb1/inflight && [ $read_count != 0 ]; do sleep 0.01; done
+        f"""
+        pid=$(systemctl show --value --property MainPID {NODE_UNIT})
+        until read -r read_count _ </sys/block/ublkb1/inflight && [ $read_count != 0 ]; do :; done 2>/dev/null
+        kill -STOP $pid
         """
     )
     cluster.pause(*cluster.get_replica_targets("scanned"))
@@ -154,10 +157,7 @@ def test_crash_during_a_partition_scan_leaves_no_blocked_device(cluster, node, k
 
 
 @pytest.mark.extended
-@known_issue(
-    "without bpf, a kill of the daemon and its helper during a partition scan blocks the device",
-    is_strict=False,
-)
+@known_issue("without bpf, a kill of the daemon and its helper during a partition scan blocks the device")
 def test_kill_during_a_partition_scan_without_bpf_leaves_no_blocked_device(cluster, node):
     node.run_script(
         """
