@@ -34,9 +34,17 @@ def test_daemon_replaces_the_lost_socket_of_a_device(cluster, node):
         )
 
 
-# An emulated processor needs more than the IO timeout to encrypt two copies of 48 MiB.
-@pytest.mark.parametrize("cluster", [{"no_encrypt": True}], indirect=True, ids=["plain"])
-def test_throttled_requests_do_not_delay_a_planned_restart(cluster, node):
+# An emulated processor needs about the IO timeout to encrypt two copies of 48 MiB. A request's timeout starts
+# once the limit admits it, so that variant keeps a limit below the processor's rate.
+@pytest.mark.parametrize(
+    "cluster, final_limit",
+    [
+        pytest.param({"no_encrypt": True}, "0", id="plain"),
+        pytest.param({}, "1M", id="encrypted", marks=pytest.mark.extended),
+    ],
+    indirect=["cluster"],
+)
+def test_throttled_requests_do_not_delay_a_planned_restart(cluster, node, final_limit):
     cluster.run("volume", "update", cluster.create_volume("volume"), bandwidth_limit="256K")
     device = node.attach_device("volume", "ublk")
     node.start_job(
@@ -45,6 +53,6 @@ def test_throttled_requests_do_not_delay_a_planned_restart(cluster, node):
     wait_until(lambda: node.read_block_statistics(device)[0] > 0, "the first write")
     node.run_script("twinblock daemon restart")
     assert node.read_block_statistics(device)[0] < 48  # Of 96 or more requests.
-    cluster.run("volume", "update", "volume", bandwidth_limit="0")
+    cluster.run("volume", "update", "volume", bandwidth_limit=final_limit)
     status, log = node.wait_for_job("dd")
     assert status == 0, log
