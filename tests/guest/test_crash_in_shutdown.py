@@ -34,7 +34,8 @@ def test_service_writes_in_its_stop_after_the_crash(image, cluster, node):  # no
         f"""
         echo '{KILL_COMMAND}; {write_command}' >/run/stop.sh
         printf "[Unit]\\nAfter=remote-fs.target\\nRequiresMountsFor=/srv/{names[0]} /srv/{names[1]}
-          [Service]\\nExecStart=sleep infinity\\nExecStop=sh /run/stop.sh\\n" >/etc/systemd/system/writer.service
+          [Service]\\nExecStart=sleep infinity\\nExecStop=sh /run/stop.sh\\n" \\
+          >/etc/systemd/system/writer.service
         systemctl start writer
         """,
     )

@@ -40,7 +40,8 @@ def test_nbd_device_resumes_at_once_after_a_crash_during_its_resize(cluster, nod
     node.run_script(
         f"""
         pid=$(<daemon.pid)
-        until read -r timeout_ms </sys/block/$(basename {device})/queue/io_timeout; [ $timeout_ms = 30000 ]; do :; done
+        timeout_path=/sys/block/$(basename {device})/queue/io_timeout
+        until read -r timeout_ms <$timeout_path; [ $timeout_ms = 30000 ]; do :; done
         kill -STOP $pid
         """
     )

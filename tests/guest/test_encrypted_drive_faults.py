@@ -103,7 +103,7 @@ def test_repetition_of_an_interrupted_format_leaves_no_plain_text(server):
         head -c 47M <(yes card-number-4111) >/run/ramfs/disk; truncate -s 48M /run/ramfs/disk
         losetup /dev/loop2 /run/ramfs/disk
         format="twinblock drive format {CONFIG} --encrypt /dev/loop2"
-        if strace -f -o /dev/null -e fallocate -e inject=fallocate:signal=KILL $format --force; then exit 1; fi
+        if strace -fo /dev/null -e fallocate -e inject=fallocate:signal=KILL $format --force; then exit 1; fi
         cmp --ignore-initial 4096 --bytes 4096 /dev/loop2 /dev/zero
         $format || $format --force
         grep -a -c card-number-4111 /run/ramfs/disk || true

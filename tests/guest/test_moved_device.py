@@ -45,7 +45,7 @@ def test_queued_write_of_the_previous_host_does_not_reach_a_moved_device(server)
         stop_process KILL target-1
         head -c 4096 /dev/urandom >/run/block
         dmsetup suspend --nolockfs old-host
-        (dd if=/run/block of=/dev/mapper/old-host bs=4k seek=16000 oflag=direct || true; touch /run/done) &>/dev/null &
+        (dd if=block of=/dev/mapper/old-host bs=4k seek=16000 oflag=direct || true; touch done) &>/dev/null &
         until grep -qs "(dd) D" /proc/[0-9]*/stat; do sleep 0.1; done
         set_drives target-1 "'/dev/sdb'"
         twinblock drive release-lease {get_config_option("target-1")} /dev/sdb

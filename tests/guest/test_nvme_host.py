@@ -52,7 +52,7 @@ def test_read_ends_although_the_daemon_crashes_during_a_disconnect(cluster, star
     # The disconnect starts once the limit delays a read, which it then does for a minute.
     node.run_script(
         """
-        count_reads() { awk '{ completed += $1; running += $9 } END { print completed, running }' /sys/block/nvme*/stat; }
+        count_reads() { awk '{ ended += $1; busy += $9 } END { print ended, busy }' /sys/block/nvme*/stat; }
         until counts=$(count_reads); sleep 2; [[ $counts != *" 0" && $counts = "$(count_reads)" ]]; do :; done
         nvme disconnect-all &>/dev/null &
         until grep -q deleting /sys/class/nvme/nvme0/state; do :; done

@@ -93,7 +93,7 @@ def test_client_reaches_no_other_volume_after_the_loss_of_the_state(cluster, exp
 
 
 def serve_in_container(cluster, volume_name, *arguments):
-    """Each call has the same node name and socket path, and no files. Returns the process and its endpoints."""
+    """Each call has the same node name and socket path, and no files. Returns the process and its URI."""
     directory = cluster.work_directory / "private"
     directory.mkdir(exist_ok=True)
     script = 'mount -t tmpfs tmpfs "$0" && TWINBLOCK_PERSISTENT_DIRECTORY="$0" exec "$@"'

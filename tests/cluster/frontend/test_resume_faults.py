@@ -197,7 +197,7 @@ def test_stop_of_an_export_that_waits_for_a_manager_fails_its_io(cluster, daemon
 
 
 def restart_without_a_manager(cluster, daemon):
-    """A restart needs a manager for its approval, so a stalled client delays the rest until they are paused."""
+    """A restart needs a manager for its approval, so a stalled client delays the rest until the pause."""
     daemon.attach(cluster.create_volume("stalled"))
     client = PipelinedNbdClient(daemon.socket_path, "stalled")
     client.socket.sendall(struct.pack(">IHHQQI", 0x25609513, 0, 1, 1, 0, 64 << 20) + bytes(1 << 20))
