@@ -10,7 +10,7 @@ constexpr Duration kProbeTimeout = 50ms;
 
 bool HiddenPauseCheck::poll_check(TimePoint time) {
   const TimePoint check_time = attachment_.get_pause_check_time();
-  if (check_time >= time) return true;
+  if (check_time >= time && check_time != TimePoint::min()) return true;
   const TimePoint now = environment_.get_time();
   if (check_time >= probe_time_) {
     probe_time_ = now;

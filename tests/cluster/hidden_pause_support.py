@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 
 from frontend_support import Daemon
+from harness.machine import TWINBLOCK
 from nvme_queue_support import NvmeQueue, get_nvme_endpoint
 from pipelined_nbd_support import BLOCK_SIZE, OLD_BLOCK
 
@@ -16,8 +17,15 @@ WRITE, SET_FEATURES, KEEP_ALIVE_FEATURE = 1, 9, 0x0F
 KEEP_ALIVE_TIMEOUT_MS, PAUSE_SECONDS = 1000, 6
 
 
+def restart_targets(cluster, target_ids, launcher):
+    """Returns their new processes."""
+    cluster.kill(*target_ids)
+    command = [*launcher, TWINBLOCK, "target", "run", "--config"]
+    return [cluster.spawn(name, [*command, cluster.directory / name / "config.toml"]) for name in target_ids]
+
+
 class PausableExport:
-    def __init__(self, cluster, mode):
+    def __init__(self, cluster, mode, includes_targets=False):
         self.clock_path = cluster.work_directory / "clock"
         self.clock_path.write_text("+0")
         self.daemon = Daemon(cluster)
@@ -29,6 +37,11 @@ class PausableExport:
             "FAKETIME_NO_CACHE=1",
             "ASAN_OPTIONS=verify_asan_link_order=0",
         ]
+        self.paused_targets = []
+        if includes_targets:
+            self.paused_targets = restart_targets(
+                cluster, cluster.list_process_ids("target"), self.daemon.launcher
+            )
         self.daemon.start()
         self.export = self.daemon.attach(cluster.create_volume("volume", fence_timeout="5m"), mode=mode)
 
@@ -44,13 +57,16 @@ class PausableExport:
     @contextlib.contextmanager
     def pause_machine(self, seconds=PAUSE_SECONDS):
         """The body runs at the end of the pause."""
-        self.daemon.process.pause()
+        processes = [self.daemon.process, *self.paused_targets]
+        for process in processes:
+            process.pause()
         start_time = time.monotonic()
         time.sleep(seconds)
         yield
         self.clock_path.with_suffix(".new").write_text(f"-{time.monotonic() - start_time - 0.05:.3f}")
         self.clock_path.with_suffix(".new").rename(self.clock_path)
-        self.daemon.process.resume()
+        for process in processes:
+            process.resume()
 
     @contextlib.contextmanager
     def send_command(self, opcode, dwords, data):

@@ -9,8 +9,11 @@ namespace {
 
 // NTP changes the rate of each clock by at most 1 in 2,000.
 constexpr int kDriftDivisor = 1000;
-// A target that has restarted with a larger jump has probably moved to another machine.
-constexpr Duration kMaxPauseAcrossRestart = 10min;
+// A clock that falls further behind across a restart is that of another boot.
+constexpr Duration kMaxLagAcrossRestart = 1s;
+// From the first reply to a request that follows the change of a clock.
+constexpr Duration kVerificationTimeout = 1s;
+constexpr Duration kAssumedPause = 24h;  // Longer than any useful keep-alive timeout.
 
 }  // namespace
 
@@ -34,19 +37,43 @@ void HiddenPauseMeter::record_reply(const Reply& reply, TimePoint now) {
   // The reply to an earlier request may precede a pause that the corrected time includes.
   const Duration send_pause = send_time > detection_time_ ? total_pause_ : Duration();
   const Duration max_offset = target_time + kClockTickInterval - (send_time + send_pause);
-  Bound& bound = bounds_.try_emplace(address, Bound{max_offset, now}).first->second;
-  bound.offset += (now - std::exchange(bound.update_time, now)) / kDriftDivisor;
+  Bound& bound = bounds_.try_emplace(address, Bound{max_offset, now, 0, !clock_change_time_}).first->second;
+  const Duration max_drift = (now - std::exchange(bound.update_time, now)) / kDriftDivisor;
+  const bool is_behind = max_offset < bound.offset - max_drift - kMaxLagAcrossRestart;
+  bound.offset += max_drift;
   const uint64_t previous_incarnation = std::exchange(bound.incarnation, incarnation);
   const bool has_restarted = previous_incarnation != 0 && previous_incarnation != incarnation;
   const Duration pause = target_time - (now + total_pause_) - bound.offset;
-  if (has_restarted && pause > kMaxPauseAcrossRestart) {
+  // A restarted target may be on another machine.
+  if (has_restarted && (pause > 0s || is_behind)) {
     bound.offset = max_offset;
+    bound.is_verified = false;
+    clock_change_time_ = now;
+    verification_deadline_.reset();
   } else if (pause > 0s) {
     total_pause_ += pause;
     detection_time_ = now;
+    // The new clocks may have been read after this pause.
+    for (auto& [other_address, other] : bounds_) {
+      if (bound.is_verified && !other.is_verified) other.offset -= pause;
+    }
   } else {
     bound.offset = std::min(bound.offset, max_offset);
   }
+  if (clock_change_time_ && send_time > *clock_change_time_) verify_bounds(bound, now);
+}
+
+void HiddenPauseMeter::verify_bounds(const Bound& replier, TimePoint now) {
+  if (!verification_deadline_) verification_deadline_ = now + kVerificationTimeout;
+  if (!replier.is_verified && now < *verification_deadline_) return;
+  const Duration assumed_pause = replier.is_verified ? Duration() : kAssumedPause;
+  total_pause_ += assumed_pause;
+  if (assumed_pause > 0s) detection_time_ = now;
+  for (auto& [address, bound] : bounds_) {
+    bound.offset -= assumed_pause;
+    bound.is_verified = true;
+  }
+  clock_change_time_.reset();
 }
 
 }  // namespace twinblock

@@ -2,9 +2,13 @@
 // reveals it. This class keeps, for each target, an upper bound on how far that target's clock is ahead of
 // the corrected time, which is the local time plus all hidden pauses so far. A reply that exceeds the bound
 // proves a further pause. A target whose clock is new, or falls behind, only sets its bound.
+//
+// A target that restarts with another clock can hide a pause. The total is then unknown until a target with
+// an earlier bound answers. If none does, the meter assumes a long pause.
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
 
 #include "base/time.h"
@@ -31,21 +35,29 @@ class HiddenPauseMeter {
   void record_reply(const Reply& reply, TimePoint now);
   // A lower bound. It covers a pause once a target with a bound has answered after it.
   Duration get_total_pause() const { return total_pause_; }
-  // A target has answered a request of this time.
-  TimePoint get_check_time() const { return is_enabled_ ? check_time_ : TimePoint::max(); }
+  // A target has answered a request of this time. It is TimePoint::min() while the total is unknown.
+  TimePoint get_check_time() const {
+    if (!is_enabled_) return TimePoint::max();
+    return clock_change_time_ ? TimePoint::min() : check_time_;
+  }
 
  private:
   struct Bound {
     Duration offset;
     TimePoint update_time;
     uint64_t incarnation = 0;  // 0 if it is unknown.
+    bool is_verified = true;   // False if it was set while the total is unknown.
   };
+
+  void verify_bounds(const Bound& replier, TimePoint now);
 
   bool is_enabled_ = false;
   std::map<std::string, Bound> bounds_;
   Duration total_pause_{};
   TimePoint check_time_ = TimePoint::min();
   TimePoint detection_time_ = TimePoint::min();
+  std::optional<TimePoint> clock_change_time_;  // Empty if all bounds are verified.
+  std::optional<TimePoint> verification_deadline_;
 };
 
 }  // namespace twinblock

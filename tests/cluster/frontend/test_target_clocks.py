@@ -4,12 +4,16 @@ import contextlib
 import time
 from functools import partial
 
-from harness.machine import TWINBLOCK
-from hidden_pause_support import KEEP_ALIVE_FEATURE, SET_FEATURES, WRITE, PausableExport
+import pytest
+
+from harness.known_issue import expect_defect, known_issue
+from hidden_pause_support import KEEP_ALIVE_FEATURE, SET_FEATURES, WRITE, PausableExport, restart_targets
+from library_support import READ_ONLY
 from nvme_queue_support import connect_queues, serve_nvme
 from pipelined_nbd_support import NEW_BLOCK, OLD_BLOCK, PipelinedNbdClient
 
 KEEP_ALIVE = 0x18
+SHIFTED_CLOCK = ["unshare", "--time", "--monotonic"]
 SECTOR_SIZE = 512
 STRIPE_UNIT_BYTES = 128 << 10
 
@@ -54,19 +58,17 @@ def test_late_keep_alive_renews_no_controller_after_a_hidden_pause(cluster):
     assert data == NEW_BLOCK
 
 
-def test_target_on_a_machine_with_a_longer_uptime_ends_no_controller(cluster):
+@pytest.mark.parametrize("uptime_seconds, timeout_ms", [(86400, 600_000), (120, 60_000)])
+def test_target_on_a_machine_with_a_longer_uptime_ends_no_controller(cluster, uptime_seconds, timeout_ms):
     server = serve_nvme(cluster, cluster.create_volume("volume"), mode="shared")
     admin_queue, queue = connect_queues(server)
-    assert admin_queue.execute_command(SET_FEATURES, (KEEP_ALIVE_FEATURE, 600_000, 0))[0] == "ok"
+    assert admin_queue.execute_command(SET_FEATURES, (KEEP_ALIVE_FEATURE, timeout_ms, 0))[0] == "ok"
 
     def write_all_groups():
         return {queue.write(index * STRIPE_UNIT_BYTES, OLD_BLOCK)[0] for index in range(8)}
 
     assert write_all_groups() == {"ok"}
-    target_id = cluster.get_replica_targets("volume")[0]
-    cluster.kill(target_id)
-    command = [TWINBLOCK, "target", "run", "--config", cluster.directory / target_id / "config.toml"]
-    cluster.spawn(target_id, ["unshare", "--time", "--monotonic", 86400, *command])
+    restart_targets(cluster, cluster.get_replica_targets("volume")[:1], [*SHIFTED_CLOCK, uptime_seconds])
     statuses = {"closed"}
     with contextlib.suppress(ConnectionError):
         deadline = time.monotonic() + 5
@@ -74,6 +76,39 @@ def test_target_on_a_machine_with_a_longer_uptime_ends_no_controller(cluster):
             time.sleep(0.05)
         statuses = write_all_groups()
     assert statuses == {"ok"}
+
+
+def send_old_write_after_new_one(export):
+    """The network has delayed the write of the expired controller. Returns the first byte of the block."""
+    other = PipelinedNbdClient(export.daemon.socket_path)
+    assert other.write_bytes(NEW_BLOCK) == 0
+    with contextlib.suppress(ConnectionError), export.send_old_write() as send_write:
+        send_write()
+    return other.read_bytes()[:1]
+
+
+@known_issue("a pause is hidden if the clocks of the group's targets stop with that of the daemon")
+def test_write_of_an_expired_controller_replaces_no_later_one_after_a_pause_with_the_targets(cluster):
+    export = PausableExport(cluster, "exclusive", includes_targets=True)
+    export.connect_host()
+    with export.pause_machine():
+        pass
+    data = send_old_write_after_new_one(export)
+    assert data in (OLD_BLOCK[:1], NEW_BLOCK[:1])
+    with expect_defect():
+        assert data == NEW_BLOCK[:1]
+
+
+def test_write_of_an_expired_controller_replaces_no_later_one_after_the_targets_got_new_clocks(
+    cluster, open_node
+):
+    export = PausableExport(cluster, "exclusive")
+    reader = open_node("reader").attach_volume("volume", mode=READ_ONLY)
+    export.connect_host(4000)  # The controller expires after 8 s.
+    with export.pause_machine(9):
+        restart_targets(cluster, cluster.list_process_ids("target"), [*SHIFTED_CLOCK, 86400])
+        assert reader.read_block() == bytes(len(OLD_BLOCK))
+    assert send_old_write_after_new_one(export) == NEW_BLOCK[:1]
 
 
 def test_partial_write_of_an_expired_controller_replaces_no_later_one(cluster, monkeypatch):

@@ -22,7 +22,7 @@ class HiddenPauseMeterTest : public testing::Test {
   void exchange_message(const std::string& name, Duration reply_delay = 1ms) {
     const TimePoint send_time = now += 1ms;
     const uint32_t clock_ticks = read_target_clock(name);
-    meter.record_reply({name, incarnation, clock_ticks, send_time}, now += reply_delay);
+    meter.record_reply({name, incarnations[name], clock_ticks, send_time}, now += reply_delay);
   }
   void pause_machine(Duration duration) {
     for (auto& [name, offset] : offsets) offset += duration;
@@ -32,7 +32,7 @@ class HiddenPauseMeterTest : public testing::Test {
     EXPECT_GE(meter.get_total_pause(), expected - kTolerance);
   }
 
-  uint64_t incarnation = 1;
+  std::map<std::string, uint64_t> incarnations{{"first", 1}, {"second", 1}};
   TimePoint now{1h};
   HiddenPauseMeter::Offsets offsets{{"first", 5h}, {"second", -30min}};
   HiddenPauseMeter meter;
@@ -49,7 +49,7 @@ TEST_F(HiddenPauseMeterTest, ReplyFromBeforeThePauseDoesNotCountItAgain) {
   const uint32_t clock_ticks = read_target_clock("second");
   pause_machine(14s);
   exchange_message("first");
-  meter.record_reply({"second", incarnation, clock_ticks, send_time}, now);
+  meter.record_reply({"second", incarnations["second"], clock_ticks, send_time}, now);
   exchange_message("second");
   expect_total_pause(14s);
 }
@@ -68,15 +68,54 @@ TEST_F(HiddenPauseMeterTest, DelayDriftAndRebootAreNoPause) {
   expect_total_pause(5s);
 }
 
-TEST_F(HiddenPauseMeterTest, RestartedTargetShowsAPauseButNotTheUptimeOfAnotherMachine) {
-  ++incarnation;
-  offsets["first"] += 24h;
+TEST_F(HiddenPauseMeterTest, PauseIsUnknownAfterAChangedClockUntilAnotherTargetAnswers) {
+  for (const Duration jump : std::initializer_list<Duration>{24h, 60s, -5h}) {
+    for (const Duration pause : {0s, 14s}) {
+      const Duration earlier_pause = meter.get_total_pause();
+      pause_machine(pause);
+      ++incarnations["first"];
+      offsets["first"] += jump;
+      for (int count = 0; count < 2; ++count) exchange_message("first");
+      EXPECT_EQ(meter.get_check_time(), TimePoint::min());
+      exchange_message("second");
+      EXPECT_EQ(meter.get_check_time(), now - 1ms);
+      exchange_message("first");
+      EXPECT_LE(std::chrono::abs(meter.get_total_pause() - earlier_pause - pause), kTolerance);
+    }
+  }
+  expect_total_pause(3 * 14s);
+}
+
+TEST_F(HiddenPauseMeterTest, ClockThatChangedDuringAPauseShowsTheWholeNextOne) {
+  pause_machine(14s);
+  ++incarnations["first"];
+  offsets["first"] = 0s;
+  for (const char* name : {"first", "second"}) exchange_message(name);
+  pause_machine(5s);
   exchange_message("first");
-  expect_total_pause(0s);
-  ++incarnation;
+  expect_total_pause(19s);
+}
+
+TEST_F(HiddenPauseMeterTest, RestartedTargetWithItsEarlierClockShowsALaterPause) {
+  ++incarnations["first"];
+  exchange_message("first");
   pause_machine(14s);
   exchange_message("first");
+  EXPECT_EQ(meter.get_check_time(), now - 1ms);
   expect_total_pause(14s);
+}
+
+TEST_F(HiddenPauseMeterTest, RebootOfAllTargetsCountsAsOneLongPause) {
+  for (auto& [name, incarnation] : incarnations) ++incarnation;
+  offsets = {{"first", -50min}, {"second", -50min}};
+  for (int count = 0; count < 100; ++count) {
+    for (const char* name : {"first", "second"}) exchange_message(name, 20ms);
+  }
+  expect_total_pause(24h);
+  EXPECT_EQ(meter.get_check_time(), now - 20ms);
+  pause_machine(5s);
+  exchange_message("first");
+  expect_total_pause(24h + 5s);
 }
 
 TEST_F(HiddenPauseMeterTest, NextProcessSeesAPauseDuringThePlannedRestart) {
