@@ -6,6 +6,8 @@
 
 **Cause.** The `PendingAttachment` does not know the volume's `attach_count`, so it reports another attachment, and the resend asks no manager.
 
-**Not fixed.** Saving that count in the export's record should let the resend wait for its query, as on a running export.
+**Fix.** The resend waits for the attachment, within its timeout, before it is judged. It could not have been written earlier.
 
-**Test.** `test_resend_of_an_unread_write_succeeds_after_a_crash` in `tests/cluster/frontend/test_late_manager_after_restart.py` is an expected failure.
+**Rejected.** Saving the count in the export's record. The resend would still get `EIO` after the 5 s of its query.
+
+**Test.** `test_resend_of_an_unread_write_succeeds_after_a_crash` in `tests/cluster/frontend/test_late_manager_after_restart.py` was the expected failure.

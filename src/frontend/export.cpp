@@ -30,6 +30,9 @@ void Export::handle_attachment_change() {
   if (attachment_->is_fenced()) fail("the attachment was fenced");
   for (AutoUnlinkHook& session : sessions_)
     static_cast<ExportSession&>(session).get_transport().check_access();
+  const uint32_t generation = attachment_->get_access_generation();
+  if (std::exchange(reported_access_generation_, generation) != generation && access_callback_)
+    access_callback_();
   if (std::exchange(reported_size_bytes_, get_size_bytes()) != get_size_bytes() && resize_callback_) {
     resize_callback_();
   }

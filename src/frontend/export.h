@@ -77,6 +77,8 @@ class Export {
   // The same for an export that is about to be detached, which is no error.
   void close();
   void set_failure_callback(std::function<void()> callback) { failure_callback_ = std::move(callback); }
+  // For a change of the attachment's access generation.
+  void set_access_callback(std::function<void()> callback) { access_callback_ = std::move(callback); }
   bool has_resize_callback() const { return resize_callback_ != nullptr; }
   void set_resize_callback(std::function<void()> callback) { resize_callback_ = std::move(callback); }
   // For the connection of an nbd-device, which only the daemon can replace.
@@ -121,11 +123,13 @@ class Export {
   std::unique_ptr<Attachment> attachment_;
   uint64_t instance_id_;
   uint64_t reported_size_bytes_;
+  uint32_t reported_access_generation_ = attachment_->get_access_generation();
   uint32_t sector_size_bytes_ = kSectorSize;
   Status status_;
   bool has_failed_ = false;  // Unlike after close().
   bool was_selected_as_default_ = false;
   std::function<void()> failure_callback_;
+  std::function<void()> access_callback_;
   std::function<void()> resize_callback_;
   std::function<Status()> relay_callback_;
   std::function<bool()> relay_durability_check_;

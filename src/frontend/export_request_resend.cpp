@@ -53,6 +53,13 @@ struct ExportRequest::Comparison {
 };
 
 Task<Status> ExportRequest::execute_resend(const Write& write, Operation& operation) {
+  // Until a manager has resumed the attachment, the volume's state is unknown, and no write can succeed.
+  if (export_.held_requests_.is_waiting_for_attachment()) {
+    const Status status = co_await export_.state_query_.refresh_state(export_.environment_.get_time() +
+                                                                      export_.gate_.get_request_timeout());
+    if (!status.is_ok() && export_.held_requests_.is_waiting_for_attachment() && export_.get_status().is_ok())
+      co_return status;
+  }
   bool knows_attachments = false;
   if (const std::optional<Duration> timeout = detector_.get_attachment_query_timeout(write))
     knows_attachments = (co_await export_.refresh_volume_state(*timeout)).is_ok();

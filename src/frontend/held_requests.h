@@ -36,6 +36,7 @@ class HeldRequests {
     is_planned_restart_ = is_planned_restart;
   }
   void end_attachment_wait() { attachment_wait_start_.reset(); }
+  bool is_waiting_for_attachment() const { return attachment_wait_start_.has_value(); }
   // Returns the part of `wait_time` that counts. Precondition: the volume contains `range`.
   Duration get_used_time(const ByteRange& range, Duration wait_time) const;
 

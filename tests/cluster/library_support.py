@@ -92,9 +92,11 @@ class LibraryVolume:
         assert self.call_function("submit", request) == "OK"
         return statuses
 
-    def change_reservation(self, action, current_key=0, other_key=0, ignore_current_key=False):
-        """Expects success. The type is write-exclusive."""
-        change = struct.pack("iiQQ?7x", action, WRITE_EXCLUSIVE, current_key, other_key, ignore_current_key)
+    def change_reservation(
+        self, action, current_key=0, other_key=0, ignore_current_key=False, reservation_type=WRITE_EXCLUSIVE
+    ):
+        """Expects success."""
+        change = struct.pack("iiQQ?7x", action, reservation_type, current_key, other_key, ignore_current_key)
         assert self.call_function("change_reservation", change) == "OK"
 
 

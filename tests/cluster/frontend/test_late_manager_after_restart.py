@@ -12,25 +12,45 @@ import time
 import pytest
 
 from frontend_support import Daemon
-from harness.known_issue import expect_defect, known_issue
 from harness.machine import wait_until
 from hidden_pause_support import PausableExport
-from library_support import PREEMPT_AND_ABORT, REGISTER
+from library_support import ACQUIRE, PREEMPT_AND_ABORT, REGISTER
 from nvme_queue_support import NvmeQueue, get_nvme_endpoint
 from pipelined_nbd_support import MIB, NEW_BLOCK, OLD_BLOCK, READ, PipelinedNbdClient
 
-NVME_REGISTER = 0x0D
+NVME_REGISTER, NVME_UNREGISTER = 0x0D, 1
+REGISTRANTS_ONLY = 3
 # Longer than the 2 s after which an export may accept requests without its attachment.
 MANAGER_DELAY_SECONDS = 4
 
 
-def parametrize_manager_delay(*marks):
-    late_manager = pytest.param(True, id="late_manager", marks=marks)
-    return pytest.mark.parametrize("is_manager_late", [pytest.param(False, id="control"), late_manager])
+def parametrize_manager_delay():
+    return pytest.mark.parametrize("is_manager_late", [False, True], ids=["control", "late_manager"])
 
 
 def wait_for_receipt(client):
     wait_until(lambda: fcntl.ioctl(client.socket, termios.TIOCOUTQ, bytes(4)) == bytes(4), "the receipt")
+
+
+def connect_export(export):
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr("queues.HOST_NQN", export["host_nqn"])
+        admin_queue = NvmeQueue(*get_nvme_endpoint(export), 0, 0xFFFF)
+        return admin_queue, admin_queue.connect_io_queue()
+
+
+def write_after_crash(cluster, daemon, is_manager_late):
+    """Returns the error number."""
+    daemon.process.kill()
+    if is_manager_late:
+        cluster.pause("manager-1")
+    daemon.start()
+    client = PipelinedNbdClient(daemon.socket_path)
+    client.send_write(OLD_BLOCK)
+    wait_for_receipt(client)
+    if is_manager_late:
+        cluster.resume("manager-1")
+    return client.receive_reply()[0]
 
 
 @contextlib.contextmanager
@@ -59,11 +79,7 @@ def delay_manager_during_restart(cluster, daemon, is_manager_late):
 @parametrize_manager_delay()
 def test_preempted_export_refuses_a_write_during_its_restart(cluster, open_node, is_manager_late):
     daemon = Daemon(cluster)
-    export = daemon.attach(cluster.create_volume("volume"), mode="shared")
-    with pytest.MonkeyPatch.context() as patch:
-        patch.setattr("queues.HOST_NQN", export["host_nqn"])
-        admin_queue = NvmeQueue(*get_nvme_endpoint(export), 0, 0xFFFF)
-        queue = admin_queue.connect_io_queue()
+    _admin_queue, queue = connect_export(daemon.attach(cluster.create_volume("volume"), mode="shared"))
     assert queue.execute_command(NVME_REGISTER, (0, 0, 0), struct.pack("<QQ", 0, 1))[0] == "ok"
     survivor = open_node("survivor").attach_volume("volume")
     survivor.change_reservation(REGISTER, other_key=2)
@@ -77,6 +93,21 @@ def test_preempted_export_refuses_a_write_during_its_restart(cluster, open_node,
     error_number = client.receive_reply()[0]
     assert client.write_bytes(b"2" * len(OLD_BLOCK)) == errno.EPERM
     assert (error_number, survivor.read_block()[:1]) == (errno.EPERM, NEW_BLOCK[:1])
+
+
+@parametrize_manager_delay()
+def test_export_that_has_regained_its_access_accepts_a_write_after_a_crash(
+    cluster, open_node, is_manager_late
+):
+    holder = open_node("holder").attach_volume(cluster.create_volume("volume"))
+    holder.change_reservation(REGISTER, other_key=2)
+    holder.change_reservation(ACQUIRE, 2, reservation_type=REGISTRANTS_ONLY)
+    daemon = Daemon(cluster)
+    queues = connect_export(daemon.attach("volume", preempt=True))
+    for action, current_key, new_key in ((0, 0, 1), (NVME_UNREGISTER, 1, 0), (0, 0, 1)):
+        keys = struct.pack("<QQ", current_key, new_key)
+        assert queues[1].execute_command(NVME_REGISTER, (action, 0, 0), keys)[0] == "ok"
+    assert write_after_crash(cluster, daemon, is_manager_late) == 0
 
 
 @parametrize_manager_delay()
@@ -99,7 +130,7 @@ def test_write_of_an_expired_controller_replaces_no_later_write(cluster, is_mana
     assert other.read_bytes()[:1] == NEW_BLOCK[:1]
 
 
-@parametrize_manager_delay(known_issue("an export that waits for a manager assumes another attachment"))
+@parametrize_manager_delay()
 def test_resend_of_an_unread_write_succeeds_after_a_crash(cluster, is_manager_late):
     daemon = Daemon(cluster)
     daemon.attach(cluster.create_volume("volume"))
@@ -107,15 +138,4 @@ def test_resend_of_an_unread_write_succeeds_after_a_crash(cluster, is_manager_la
     for reply_count, data in enumerate((OLD_BLOCK, NEW_BLOCK), 1):
         client.send_write(data)
         client.wait_for_unread_replies(reply_count)
-    daemon.process.kill()
-    if is_manager_late:
-        cluster.pause("manager-1")
-    daemon.start()
-    client = PipelinedNbdClient(daemon.socket_path)
-    client.send_write(OLD_BLOCK)
-    wait_for_receipt(client)
-    if is_manager_late:
-        cluster.resume("manager-1")
-    error_number = client.receive_reply()[0]
-    with expect_defect():
-        assert error_number == 0
+    assert write_after_crash(cluster, daemon, is_manager_late) == 0
