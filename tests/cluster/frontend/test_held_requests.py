@@ -114,6 +114,24 @@ def test_request_beside_a_stalled_nvme_host_ends_within_its_timeout(cluster, mon
     assert seconds < 10
 
 
+@known_issue("a drain waits 15 s for a client that stalls after its start, and holds all other requests")
+def test_request_beside_a_client_that_stalls_in_the_drain_ends_within_its_timeout(cluster):
+    daemon = Daemon(cluster)
+    daemon.attach(cluster.create_volume("volume"))
+    held_client, stalled_client = (PipelinedNbdClient(daemon.socket_path) for _ in range(2))
+    target_ids = cluster.list_process_ids("target")
+    cluster.pause(*target_ids)
+    with ThreadPoolExecutor() as executor:
+        stalled_client.send_request(READ, 0, 32 * MIB)  # Its reply overfills the socket, and is never read.
+        restart = start_drain(executor, daemon, stalled_client)
+        cluster.resume(*target_ids)
+        error_number, seconds = measure_call(held_client.write_bytes, NEW_BLOCK)
+        restart.result()
+    assert error_number == 0 and seconds < 30
+    with expect_defect():
+        assert seconds < 10
+
+
 @pytest.mark.parametrize("restart_kind", ["planned", "crash"])
 def test_writes_of_one_block_end_within_their_timeout_across_a_restart(cluster, restart_kind):
     daemon = Daemon(cluster)

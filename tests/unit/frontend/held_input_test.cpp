@@ -1,4 +1,6 @@
 // G5: the timeout of an NBD request that follows one which a planned restart has held.
+#include <gtest/gtest-spi.h>
+
 #include "frontend/nbd/nbd_connection.h"
 #include "initiator/nbd_initiator.h"
 #include "unit/frontend/frontend_fixture.h"
@@ -70,6 +72,14 @@ TEST_F(HeldInputTest, LaterWriteBesideAStalledHeldWriteHasItsWholeTimeout) {
 
 TEST_F(HeldInputTest, WriteThatWaitedBehindAHeldWriteSharesItsTimeout) {
   EXPECT_EQ(write_beside_held_write(0s), nbd::kIoError);
+}
+
+using KnownIssueOfHeldInput = HeldInputTest;
+
+TEST_F(KnownIssueOfHeldInput, WriteJustAfterAStalledHeldWriteHasItsWholeTimeout) {
+  const uint32_t error_number = write_beside_held_write(InputBacklog::kMaxSendDelay / 2);
+  ASSERT_TRUE(error_number == nbd::kSuccess || error_number == nbd::kIoError);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(error_number, nbd::kSuccess), "error_number");
 }
 
 }  // namespace
