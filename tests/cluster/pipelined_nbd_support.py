@@ -32,11 +32,17 @@ class PipelinedNbdClient:
             data += chunk
         return bytes(data)
 
-    def send_request(self, command, offset_bytes=0, size_bytes=0, data=b"", flags=0):
+    def encode_header(self, command, offset_bytes, size_bytes, flags=0):
         """The second half of the cookie is the size of the reply's data."""
         cookie = next(self.cookies), size_bytes if command == READ else 0
-        header = struct.pack(">IHHIIQI", 0x25609513, flags, command, *cookie, offset_bytes, size_bytes)
-        self.socket.sendall(header + data)
+        return struct.pack(">IHHIIQI", 0x25609513, flags, command, *cookie, offset_bytes, size_bytes)
+
+    def send_request(self, command, offset_bytes=0, size_bytes=0, data=b"", flags=0):
+        self.socket.sendall(self.encode_header(command, offset_bytes, size_bytes, flags) + data)
+
+    def send_equal_reads(self, read_count):
+        """They arrive together, so the daemon has all of them before its first reply."""
+        self.socket.sendall(b"".join(self.encode_header(READ, 0, BLOCK_SIZE) for _ in range(read_count)))
 
     def send_write(self, data, offset_bytes=0):
         self.send_request(WRITE, offset_bytes, len(data), data)

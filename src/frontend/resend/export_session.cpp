@@ -9,6 +9,7 @@ namespace {
 constexpr Duration kMinPollInterval = 10ms;
 // A longer interval between two commands may be a stall of the client, the network or this process.
 constexpr Duration kMaxActiveInterval = 1s;
+constexpr size_t kMaxOvertakenWriteCount = 4096;
 
 }  // namespace
 
@@ -45,7 +46,7 @@ void ExportSession::set_peer_process(const PeerProcess& process) {
   set_peer_kind(process.get_kind());
   if (process_id_ != 0) writes_.clear_process(*this);
   release_process();
-  if (ends_with_process(process.get_kind()) &&
+  if (process.holds_all_requests() &&
       export_->get_resend_records().get_client_processes().add_session(process.get_id()))
     process_id_ = process.get_id();
   update_answered_writes();
@@ -111,9 +112,30 @@ bool ExportSession::poll_replaced_input() {
   return may_have_replaced_input_;
 }
 
+void ExportSession::record_new_write(uint64_t write_id) {
+  if (++new_write_count_ > queue_depth_ || !may_be_relay() || !may_resend_on_other_session()) return;
+  for (ExportSession* other : list_replaced_sessions()) {
+    if (session_number_ <= other->outlived_session_count_) continue;
+    if (other->overtaken_write_ids_.size() == kMaxOvertakenWriteCount)
+      other->overtaken_write_ids_.pop_front();
+    other->overtaken_write_ids_.push_back(write_id);
+  }
+}
+
+Task<Status> ExportSession::wait_for_relayed_close() {
+  const uint64_t session_count = export_->opened_session_count_;
+  // In two steps, so that a pause of this process takes only one.
+  for (int step = 0; step < 2; ++step) co_await sleep_for(export_->environment_, kRelayedCloseDelay / 2);
+  if (transport_.has_lost_client()) co_return ErrorCode::kIoError;
+  outlived_session_count_ = std::max(outlived_session_count_, session_count);
+  if (session_count == export_->opened_session_count_) overtaken_write_ids_.clear();
+  co_return {};
+}
+
 // Linux resends at once on a connection, but may take any time to get one.
-bool ExportSession::has_finished_resending() const {
-  return has_resend_timeout() &&
+bool ExportSession::has_finished_resending(const WriteRecord& record) const {
+  return record.protocol == protocol_ && has_resend_timeout() &&
+         (record.is_from_device == 0 || is_device()) &&
          export_->environment_.get_time() - open_time_ >= ResendRecords::kMatchedRecordTimeout;
 }
 
@@ -192,12 +214,25 @@ void ExportSession::confirm_replies_beyond_queue() {
   }
 }
 
-// Few clients have such a queue, so the record applies only to the first writes of a session, and can be
-// evicted.
+void ExportSession::remove_held_write(const WriteRecord& record) {
+  if (!std::exchange(may_have_held_writes_, false)) return;
+  for (WriteTable::Entry& entry : answered_writes_) {
+    const WriteRecord& held = writes_.get_record(entry);
+    if ((held.flags & WriteRecord::kAnyData) == 0) continue;
+    may_have_held_writes_ = true;
+    if (held.kind == record.kind && held.range == record.range) return writes_.remove_entry(entry);
+  }
+}
+
+// Few clients have such a queue, so the record can be evicted. Unless this client has shown one, it applies
+// only to the first writes of a session.
 void ExportSession::retain_relayed_write(WriteTable::Entry& entry) {
   WriteRecord& record = writes_.get_record(entry);
-  record.flags |= WriteRecord::kMatched;
-  record.was_delivered = record.has_resend_window = record.precedes_queue = 1;
+  record.was_delivered = 1;
+  if (!has_deep_queue_) {
+    record.flags |= WriteRecord::kMatched;
+    record.has_resend_window = record.precedes_queue = 1;
+  }
   entry.AutoUnlinkHook::unlink();
   relayed_writes_.push_back(entry);
 }
@@ -284,7 +319,9 @@ void ExportSession::save_state(pb::SessionState& state) const {
     state.mutable_emulator_arguments()->Assign(arguments.begin(), arguments.end());
     state.set_is_peer_kind_final(peer_process_->is_kind_final());
   }
+  state.mutable_overtaken_write_ids()->Assign(overtaken_write_ids_.begin(), overtaken_write_ids_.end());
   state.set_new_write_count(new_write_count_);
+  state.set_has_deep_queue(has_deep_queue_);
   state.set_session_number(session_number_);
   state.set_opened_session_count(export_->opened_session_count_);
   for (const WriteTable::EntryList* entries : {&relayed_writes_, &answered_writes_, &held_writes_}) {
@@ -300,11 +337,14 @@ void ExportSession::restore_state(const pb::SessionState& state) {
   export_->opened_session_count_ = std::max(export_->opened_session_count_, state.opened_session_count()) + 1;
   if (state.session_number() != 0) session_number_ = state.session_number();
   access_generation_ = state.access_generation();
+  overtaken_write_ids_.assign(state.overtaken_write_ids().begin(), state.overtaken_write_ids().end());
+  has_deep_queue_ = state.has_deep_queue();
   // A session of an earlier release is not new either.
   new_write_count_ = state.has_new_write_count() ? state.new_write_count() : queue_depth_;
   ignores_delivery_ |= state.reuses_cookies() && !trusts_delivery();
   if (may_resend_on_other_session()) remaining_resend_time_ = kOpenSessionResendTime;
   ++reply_count_;
+  may_have_held_writes_ = true;
   const std::set<uint32_t> observed_indexes(state.session_observed_indexes().begin(),
                                             state.session_observed_indexes().end());
   for (int position = 0; position < state.write_indexes_size(); ++position) {

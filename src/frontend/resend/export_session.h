@@ -25,7 +25,9 @@ class ExportSession : public AutoUnlinkHook {
     virtual uint64_t get_sent_bytes() const { return 0; }
     // The volume's state has changed, so update_access() may return true.
     virtual void check_access() = 0;
-    // Ends the session now if the client has closed it. It may take a system call.
+    // Whether the client has closed it without a disconnect request. It may take a system call.
+    virtual bool has_lost_client() const { return false; }
+    // Ends the session now in that case.
     virtual void close_if_lost() {}
     // Notes that the input so far has arrived while the export had had `opened_session_count` sessions.
     virtual void mark_early_input(uint64_t /*opened_session_count*/) {}
@@ -47,6 +49,7 @@ class ExportSession : public AutoUnlinkHook {
   static constexpr Duration kOpenSessionResendTime = 60s;
   // A relay reads replies ahead of its client, which may have this many requests outstanding.
   static constexpr uint32_t kMaxRelayedQueueDepth = 16384;
+  static constexpr Duration kRelayedCloseDelay = 1s;
 
   // The client has at most `queue_depth` requests outstanding. Its sessions have the same `client_id`, or 0.
   ExportSession(std::shared_ptr<Export> exported, Transport& transport, WriteRecord::Protocol protocol,
@@ -79,6 +82,8 @@ class ExportSession : public AutoUnlinkHook {
   }
   bool may_be_relay() const { return peer_kind_ && !trusts_delivery(); }
   void set_peer_process(const PeerProcess& process);
+  // The client has had more than `queue_depth` requests outstanding.
+  void record_deep_queue() { has_deep_queue_ = true; }
   // F5: an original can wait unparsed on a connection that this session replaces. A new session calls the
   // first function once its peer is known, and starts no command while the second returns true.
   void mark_replaced_input();
@@ -92,6 +97,9 @@ class ExportSession : public AutoUnlinkHook {
   // The same at the end of the session. It marks the delivered replies that it cannot confirm.
   void poll_final_delivery();
   void abandon_writes();
+  // F5: a client closes a connection before it resends, so a relay forwards that close just after a late
+  // original. Fails if it follows within kRelayedCloseDelay. No session that is open now then causes a wait.
+  Task<Status> wait_for_relayed_close();
 
   // For a planned restart. The next process has the same write table, in which these writes are abandoned.
   void save_state(pb::SessionState& state) const;
@@ -114,6 +122,8 @@ class ExportSession : public AutoUnlinkHook {
   bool has_resend_timeout() const {
     return has_linux_client_ || peer_kind_.value_or(PeerKind::kLinux) == PeerKind::kLinux;
   }
+  // Whether the client is the ublk device or nbd-device of the export, which has at most one.
+  bool is_device() const { return !peer_kind_ || (peer_process_ && peer_process_->is_own_process()); }
   bool is_shared_by_clients() const { return peer_kind_ == PeerKind::kSharedNbdkit; }
   bool is_delivery_evidence() const;
   // Call it before each write.
@@ -129,7 +139,13 @@ class ExportSession : public AutoUnlinkHook {
     return write.opened_session_count < session_number_ && may_replace(*write.session);
   }
   std::vector<ExportSession*> list_replaced_sessions() const;
-  bool has_finished_resending() const;
+  // F5: a relay can forward an original after its resend. So a first write of this session that repeats no
+  // record may be that resend, and an equal one of an earlier relayed session its original.
+  void record_new_write(uint64_t write_id);
+  bool may_be_overtaken(uint64_t write_id) const {
+    return std::ranges::find(overtaken_write_ids_, write_id) != overtaken_write_ids_.end();
+  }
+  bool has_finished_resending(const WriteRecord& record) const;
   // Whether the latest command can be a resend that an equal write has overtaken.
   bool may_be_resending() const;
   bool has_new_abandoned_writes() const;
@@ -141,6 +157,8 @@ class ExportSession : public AutoUnlinkHook {
   void record_reply(uint64_t tag, WriteTable::EntryList& writes);
   void confirm_replies(uint64_t last_reply_number);
   void confirm_replies_beyond_queue();
+  // A command that the previous process has held now has `record`, and needs none that matches any data.
+  void remove_held_write(const WriteRecord& record);
   void retain_relayed_write(WriteTable::Entry& entry);
   void remove_writes(WriteTable::EntryList& entries, uint64_t last_reply_number);
   void record_reply_ends();
@@ -160,6 +178,8 @@ class ExportSession : public AutoUnlinkHook {
   uint64_t reply_count_ = 0;
   uint64_t delivered_bytes_ = 0;  // A lower bound.
   uint64_t new_write_count_ = 0;
+  std::deque<uint64_t> overtaken_write_ids_;
+  uint64_t outlived_session_count_ = 0;  // The export's sessions up to this one have not replaced it.
   TimePoint open_time_ = export_->environment_.get_time();
   bool may_have_replaced_input_ = true;
   bool has_replaced_session_ = false;
@@ -177,6 +197,8 @@ class ExportSession : public AutoUnlinkHook {
   std::optional<PeerProcess> peer_process_;
   int process_id_ = 0;  // For WriteTable::Entry.
   bool has_linux_client_ = false;
+  bool has_deep_queue_ = false;
+  bool may_have_held_writes_ = false;  // Of the previous process, in answered_writes_.
   // By a hash of the tag. A collision only delays a confirmation.
   std::vector<Reply> last_replies_{size_t{1} << kReplyIndexBits};
   bool has_unpolled_discard_ = false;

@@ -86,8 +86,8 @@ std::optional<PeerKind> find_kind_by_name(std::string_view name) {
 
 PeerProcess::PeerProcess(int process_id) : process_id_(process_id) {
   if (process_id == 0) return;
-  if (process_id == getpid()) {
-    kind_ = PeerKind::kLinux;  // The socket pair of an nbd-device.
+  if (is_own_process()) {
+    kind_ = PeerKind::kLinux;
     return;
   }
   std::error_code error;

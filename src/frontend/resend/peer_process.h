@@ -2,6 +2,8 @@
 // a known implementation. The list of those is final: `serve --nbd-peers` corrects any misclassification.
 #pragma once
 
+#include <unistd.h>
+
 #include <cstdint>
 #include <set>
 #include <string>
@@ -22,13 +24,10 @@ enum class PeerKind : uint8_t {
 };
 constexpr PeerKind kLastPeerKind = PeerKind::kSharedNbdkit;
 
-// The requests that it may resend exist only in the memory of its process.
-constexpr bool ends_with_process(PeerKind kind) {
-  return kind == PeerKind::kQemuClient || kind == PeerKind::kLibnbdClient;
-}
 // It completes a request as it reads the reply.
 constexpr bool is_direct_client(PeerKind kind) {
-  return ends_with_process(kind) || kind == PeerKind::kLinux || kind == PeerKind::kDeclaredClient;
+  return kind == PeerKind::kQemuClient || kind == PeerKind::kLibnbdClient || kind == PeerKind::kLinux ||
+         kind == PeerKind::kDeclaredClient;
 }
 // It sends NBD_CMD_DISC also when it has lost its client.
 constexpr bool is_nbdkit(PeerKind kind) {
@@ -52,8 +51,15 @@ class PeerProcess {
         emulator_arguments_(std::move(emulator_arguments)) {}
 
   int get_id() const { return process_id_; }
+  // The daemon itself creates the socket pair of an nbd-device.
+  bool is_own_process() const { return is_own_process_; }
   PeerKind get_kind() const { return kind_; }
   bool is_kind_final() const { return is_kind_final_; }
+  // The requests that it may resend exist only in its memory. An unknown libnbd program may have a client
+  // that no inspection shows.
+  bool holds_all_requests() const {
+    return kind_ == PeerKind::kQemuClient || (kind_ == PeerKind::kLibnbdClient && is_kind_final_);
+  }
   // Empty for any program but a QEMU emulator.
   const std::vector<std::string>& get_emulator_arguments() const { return emulator_arguments_; }
   bool has_exited_unclassified() const { return has_exited_unclassified_; }
@@ -66,6 +72,7 @@ class PeerProcess {
 
  private:
   int process_id_;
+  bool is_own_process_ = process_id_ == getpid();
   PeerKind kind_ = PeerKind::kPossibleRelay;
   bool is_kind_final_ = true;
   bool has_exited_unclassified_ = false;

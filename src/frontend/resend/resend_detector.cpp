@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <bit>
+#include <boost/container_hash/hash.hpp>
 
 #include "base/simulation_hooks.h"
 
@@ -20,6 +21,15 @@ constexpr Duration kOptionalQueryTimeout = 1500ms;
 WriteTable::Entries sort_by_address(WriteTable::Entries entries) {
   std::ranges::sort(entries);
   return entries;
+}
+
+// A collision costs one wait.
+uint64_t compute_write_id(const ExportWrite& write) {
+  size_t id = write.checksum;
+  for (const uint64_t value :
+       {write.range.offset_bytes, write.range.size_bytes, uint64_t{to_integer(write.kind)}})
+    boost::hash_combine(id, value);
+  return id;
 }
 
 }  // namespace
@@ -84,10 +94,9 @@ Status ResendDetector::prepare_write() {
 }
 
 void ResendDetector::limit_records() {
-  const auto has_finished_resending = [this](WriteRecord::Protocol protocol) {
+  const auto has_finished_resending = [this](const WriteRecord& record) {
     return std::ranges::any_of(export_.sessions_, [&](const AutoUnlinkHook& hook) {
-      const auto& session = static_cast<const ExportSession&>(hook);
-      return session.protocol_ == protocol && session.has_finished_resending();
+      return static_cast<const ExportSession&>(hook).has_finished_resending(record);
     });
   };
   if (!records_.limit_abandoned_writes(has_finished_resending))
@@ -110,8 +119,12 @@ bool ResendDetector::detect_resend(const ExportWrite& write) {
     is_resend = !find_originals(write).empty();
   }
   if (is_resend) return true;
-  ++session_.new_write_count_;
+  session_.record_new_write(compute_write_id(write));
   return false;
+}
+
+bool ResendDetector::may_be_late_original(const ExportWrite& write) const {
+  return session_.may_be_overtaken(compute_write_id(write));
 }
 
 uint8_t ResendDetector::get_unknown_attachment_flags() const {
@@ -146,7 +159,9 @@ Result<Resend> ResendDetector::begin_resend(const ExportWrite& write, bool knows
   }
   const bool is_aborted = std::ranges::any_of(originals, std::bind_front(&ResendDetector::was_aborted, this));
   const bool is_late = std::ranges::any_of(originals, [this](const Entry* original) {
-    return original->process_id == 0 && (may_resend_late(original) || !records_.can_expire(*original));
+    const bool reaches_next_export = session_.protocol_ == WriteRecord::Protocol::kNbd;
+    return original->process_id == 0 &&
+           (may_resend_late(original) || (reaches_next_export && !records_.can_expire(*original)));
   });
   for (Entry* original : originals) {
     if (arrived_in_resend_window_ && table_.get_record(*original).precedes_queue != 0 &&
@@ -376,6 +391,7 @@ Result<Entry*> ResendDetector::add_record(const ExportWrite& write, uint8_t flag
                         .flags = flags,
                         .protocol = session_.protocol_,
                         .has_resend_timeout = static_cast<uint8_t>(session_.has_resend_timeout()),
+                        .is_from_device = static_cast<uint8_t>(session_.is_device()),
                         .has_resend_window = static_cast<uint8_t>(session_.has_resend_window()),
                         .access_generation = access_generation_.value_or(0)});
   if (entry.is_ok()) {
@@ -385,6 +401,7 @@ Result<Entry*> ResendDetector::add_record(const ExportWrite& write, uint8_t flag
     table_.set_process(**entry, session_.process_id_);
     writes_.push_back(**entry);
     if (session_.may_resend_on_other_session()) table_.index_content(**entry);
+    session_.remove_held_write(table_.get_record(**entry));
   }
   return entry;
 }

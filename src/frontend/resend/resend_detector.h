@@ -67,6 +67,8 @@ class ResendDetector {
   void record_transmission() { may_have_written_ = true; }
   // If it returns true, `write` must run alone in its range, between begin_resend() and end_resend().
   bool detect_resend(const ExportWrite& write);
+  // If it returns true, `write` must start only after ExportSession::wait_for_relayed_close().
+  bool may_be_late_original(const ExportWrite& write) const;
 
   Result<WriteTable::Entry*> begin_new_write(const ExportWrite& write) {
     return record_write_start(write, 0, {});

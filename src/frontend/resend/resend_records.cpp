@@ -45,15 +45,15 @@ bool ResendRecords::is_harmless(const WriteRecord& record) const {
          record.access_generation >= attachment_.get_access_generation();
 }
 
-// A process can be paused for any time, also behind nbdkit.
+// A client can be away for any time. Only the export's device is known to be the one that has returned.
 bool ResendRecords::can_expire(const WriteTable::Entry& entry) {
   const WriteRecord& record = writes_.get_record(entry);
-  return is_harmless(record) || record.has_resend_timeout != 0 ||
+  return is_harmless(record) || record.is_from_device != 0 ||
          (record.has_resend_window != 0 && record.matches_any_data());
 }
 
 bool ResendRecords::limit_abandoned_writes(
-    const std::function<bool(WriteRecord::Protocol)>& has_finished_resending) {
+    const std::function<bool(const WriteRecord&)>& has_finished_resending) {
   const auto is_matched = [](const WriteRecord& record) {
     return (record.flags & WriteRecord::kMatched) != 0;
   };
@@ -66,7 +66,7 @@ bool ResendRecords::limit_abandoned_writes(
     writes_.remove_abandoned_entries([&](const WriteTable::Entry& entry) {
       const WriteRecord& record = writes_.get_record(entry);
       if (!is_matched(record) || !can_expire(entry)) return false;
-      if (record.has_resend_timeout == 0 || is_harmless(record) || has_finished_resending(record.protocol))
+      if (record.has_resend_timeout == 0 || is_harmless(record) || has_finished_resending(record))
         return true;
       retain_matched_records();
       return false;

@@ -10,7 +10,7 @@ namespace twinblock {
 // The write records of one export, and how long those of lost connections stay. ResendDetector applies them.
 class ResendRecords {
  public:
-  // How long a matched record of Linux stays, and how long Linux must have been connected at its end.
+  // How long a matched record stays if it can expire, and how long Linux must have been connected at its end.
   static constexpr Duration kMatchedRecordTimeout = 600s;
 
   ResendRecords(Environment& environment, const Attachment& attachment, const OperationGate& gate,
@@ -48,8 +48,8 @@ class ResendRecords {
   // Whether kMatchedRecordTimeout applies to an abandoned write.
   bool can_expire(const WriteTable::Entry& entry);
   // Removes the expired records, and applies the limits of WriteTable. Returns false if the export must fail.
-  // The records of Linux expire only while `has_finished_resending` is true for their protocol.
-  bool limit_abandoned_writes(const std::function<bool(WriteRecord::Protocol)>& has_finished_resending);
+  // The records of Linux expire only while `has_finished_resending` is true for them.
+  bool limit_abandoned_writes(const std::function<bool(const WriteRecord&)>& has_finished_resending);
 
  private:
   bool is_overfull() const { return writes_.get_abandoned_count() > WriteTable::kMaxAbandonedCount; }

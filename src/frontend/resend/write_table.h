@@ -45,7 +45,8 @@ struct WriteRecord {
   uint8_t has_resend_timeout : 1 = 0;  // 1 if its client is known to stop resending, as Linux does.
   uint8_t precedes_queue : 1 =
       0;  // 1 if a relay has read its reply, and a full queue of later ones was sent.
-  uint8_t reserved_bits : 2 = 0;
+  uint8_t is_from_device : 1 = 0;  // 1 if its client is the export's own kernel device.
+  uint8_t reserved_bits : 1 = 0;
   uint8_t ends_with_export : 1 = 0;   // 1 if its client cannot reach a later export.
   uint8_t was_delivered : 1 = 0;      // 1 if a direct client has read its reply, or a relay a queue ago.
   uint8_t has_resend_window : 1 = 0;  // 1 if its client is known to resend within a resend window.

@@ -3,6 +3,7 @@
 import errno
 import json
 import os
+import shutil
 import signal
 import socket
 import subprocess
@@ -25,8 +26,9 @@ def daemon(cluster):
     return daemon
 
 
-def start_program(cluster, *statements):
+def start_program(cluster, *statements, name=None):
     """Returns a Python process without libnbd that has run `statements`, and then sleeps."""
+    executable = shutil.copy(sys.executable, cluster.work_directory / name) if name else sys.executable
     lines = [
         "import os, select, socket, sys, time, types",
         f"sys.path.append('{REPOSITORY_DIRECTORY}/tests/cluster')",
@@ -36,19 +38,16 @@ def start_program(cluster, *statements):
         "print('done', flush=True)",
         "time.sleep(600)",
     ]
-    program = cluster.spawn("program", [sys.executable, "-B", "-c", "\n".join(lines)])
+    program = cluster.spawn("program", [executable, "-B", "-c", "\n".join(lines)])
     wait_until(program.stdout_path.read_text, "the statements")
     return program
 
 
 @pytest.mark.parametrize("event", ["none", "crash", "restart"])
-@pytest.mark.parametrize("uses_libnbd", [False, True])
-def test_unread_write_can_be_repeated_only_after_the_exit_of_a_known_client(
-    cluster, daemon, event, uses_libnbd
-):
-    program = start_program(
-        cluster, f"if {uses_libnbd}: import nbd", f"abandon_write('{daemon.socket_path}', OLD_BLOCK)"
-    )
+@pytest.mark.parametrize("name", ["unknown", "libnbd", "fio"])
+def test_unread_write_can_be_repeated_only_after_the_exit_of_a_known_client(cluster, daemon, event, name):
+    statements = f"if {name == 'libnbd'}: import nbd", f"abandon_write('{daemon.socket_path}', OLD_BLOCK)"
+    program = start_program(cluster, *statements, name=name)
     if event == "crash":
         daemon.process.kill()
         daemon.start()
@@ -57,7 +56,7 @@ def test_unread_write_can_be_repeated_only_after_the_exit_of_a_known_client(
     client = read_and_overwrite(daemon)
     assert client.write_bytes(OLD_BLOCK) == errno.EIO
     program.kill()
-    assert client.write_bytes(OLD_BLOCK) == (0 if uses_libnbd else errno.EIO)
+    assert client.write_bytes(OLD_BLOCK) == (0 if name == "fio" else errno.EIO)
 
 
 @pytest.mark.parametrize(

@@ -2,6 +2,7 @@
 
 import errno
 import os
+import signal
 import socket
 import subprocess
 import sys
@@ -10,7 +11,7 @@ import pytest
 
 from frontend_support import run_program
 from harness.known_issue import expect_defect, known_issue
-from pipelined_nbd_support import OLD_BLOCK
+from pipelined_nbd_support import NEW_BLOCK, OLD_BLOCK
 from resend_support import read_and_overwrite
 
 NO_OUTPUT = {"stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL}
@@ -118,6 +119,19 @@ def test_write_of_a_program_that_opens_a_fifo_after_its_connect_may_be_resent(se
     os.mkfifo(path)
     statement = f"h.pwrite(bytes(512), 8192); requests = open({path!r}, 'r+b', 0)"
     assert repeat_write_of_exited_program(server, statement, stdin=subprocess.DEVNULL) == errno.EIO
+
+
+@pytest.mark.parametrize("launcher", [[sys.executable, "-c"], [sys.executable, "-m", "nbd", "-c"]])
+def test_write_of_a_program_that_is_killed_before_it_reads_the_reply_may_be_resent(server, launcher):
+    """It may be a proxy whose requests arrive in files or shared memory."""
+    program = (
+        f"import nbd, os, select; h = nbd.NBD(); h.connect_uri({server.volume_uri!r}); "
+        f"h.aio_pwrite({OLD_BLOCK!r}, 0); select.select([h.aio_get_fd()], [], []); os.kill(os.getpid(), 9)"
+    )
+    result = subprocess.run([*launcher, program], stdin=subprocess.DEVNULL, **NO_OUTPUT)
+    assert result.returncode == -signal.SIGKILL
+    client = read_and_overwrite(server)
+    assert (client.write_bytes(OLD_BLOCK), client.read_bytes()) == (errno.EIO, NEW_BLOCK)
 
 
 @known_issue("pipes that a libnbd program has created itself do not make it a possible relay")

@@ -55,6 +55,24 @@ def test_resend_of_a_write_before_many_replies_that_a_relay_has_read_fails(clust
     assert_resend_fails(daemon, read_and_overwrite(daemon))
 
 
+@pytest.mark.parametrize("has_restart", [False, True])
+def test_resend_from_a_visibly_deep_queue_of_a_relay_fails_in_any_order(cluster, has_restart):
+    daemon = start_daemon(cluster, "relay")
+    relay = PipelinedNbdClient(daemon.socket_path)
+    relay.send_equal_reads(600)
+    assert [relay.receive_reply()[0] for _ in range(600)] == [0] * 600
+    if has_restart:
+        daemon.restart("planned")
+    for index in range(600):
+        assert relay.write_bytes(OLD_BLOCK, index * BLOCK_SIZE) == 0
+    relay.close()
+    observer = read_and_overwrite(daemon)
+    reconnected = PipelinedNbdClient(daemon.socket_path)
+    assert reconnected.write_bytes(OLD_BLOCK, 600 * BLOCK_SIZE) == 0  # Its original never arrived.
+    assert reconnected.write_bytes(OLD_BLOCK) == errno.EIO
+    assert observer.read_bytes() == NEW_BLOCK
+
+
 def test_resend_beside_the_open_connection_of_its_original_fails_until_that_reply_is_read(cluster):
     daemon = start_daemon(cluster, "direct")
     client = PipelinedNbdClient(daemon.socket_path)

@@ -1,12 +1,13 @@
 """Writes of a relay that arrive in another order than its client sent them first (rule F5)."""
 
 import errno
+import socket
 
 import pytest
 
 from frontend_support import Daemon, connect_nbd, run_program
 from harness.known_issue import expect_defect, known_issue
-from pipelined_nbd_support import BLOCK_SIZE, MIB, NEW_BLOCK, OLD_BLOCK, PipelinedNbdClient
+from pipelined_nbd_support import BLOCK_SIZE, FLUSH, MIB, NEW_BLOCK, OLD_BLOCK, PipelinedNbdClient
 from recovery_support import get_error_number
 from resend_support import read_and_overwrite, start_nbd_server
 
@@ -35,6 +36,20 @@ def test_original_that_arrives_after_its_resend_replaces_no_later_write_after_a_
     data = reconnected.read_bytes()
     with expect_defect():
         assert (error_number, data[:1]) == (errno.EIO, NEW_BLOCK[:1])
+
+
+@pytest.mark.parametrize("has_restart", [False, True])
+def test_original_that_a_relay_forwards_just_before_its_close_replaces_no_later_write(daemon, has_restart):
+    relay, reconnected = PipelinedNbdClient(daemon.socket_path), PipelinedNbdClient(daemon.socket_path)
+    for data in (OLD_BLOCK, NEW_BLOCK):
+        assert reconnected.write_bytes(data) == 0
+    if has_restart:
+        daemon.restart("planned")
+    relay.send_write(OLD_BLOCK)
+    assert relay.execute_request(FLUSH) == 0  # The daemon has then read the write.
+    relay.socket.shutdown(socket.SHUT_WR)
+    assert relay.socket.recv(1) == b""
+    assert reconnected.read_bytes() == NEW_BLOCK
 
 
 @parametrize_trigger("is_reordered", "the resend of a write that never arrived ends the check of older ones")
