@@ -1,4 +1,6 @@
 // New targets: the rebuild reserve, and the rebalance.
+#include <gtest/gtest-spi.h>
+
 #include "unit/manager/layout_fixture.h"
 
 namespace twinblock::manager {
@@ -18,6 +20,20 @@ TEST_F(PoolGrowthTest, NewTargetGetsItsShareOfEachVolume) {
   for (const std::string& name : names)
     EXPECT_LE(get_layout({name}).target_group_counts["target-9"], 3) << name;
   EXPECT_NEAR(get_provisioned_fraction(targets.back()), 5.0 / 18, 0.05);
+}
+
+using KnownIssueOfEmptyTargets = PoolGrowthTest;
+
+// Its replicas then get all writes of the new volumes, which time out once they saturate it.
+TEST_F(KnownIssueOfEmptyTargets, NewVolumesSpreadOverThePool) {
+  drive_bytes = kGiB;
+  options.groups_per_volume = 8;
+  start_pool(16, 2);
+  create_volumes(160, 64 * kMiB);
+  add_targets(1, 2);
+  const int group_count = get_layout(create_volumes(20, kMiB)).target_group_counts["target-17"];
+  ASSERT_GT(group_count, 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(group_count, 20 * 3), "group_count");
 }
 
 TEST_F(PoolGrowthTest, LargerTargetAddsSpaceAndCanBeRebuilt) {
