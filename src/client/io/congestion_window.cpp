@@ -21,6 +21,19 @@ Task<> CongestionWindow::Ticket::wait_for_admission(TimePoint deadline) {
   }
 }
 
+void CongestionWindow::Ticket::exempt_from_limit() {
+  if (is_linked()) {
+    unlink();
+    admission_.notify_one();
+  } else if (std::exchange(running_count_, 0) > 0) {
+    --window_.running_count_;
+  } else {
+    return;
+  }
+  is_exempt_ = true;
+  window_.admit_waiting_io();
+}
+
 void CongestionWindow::remove_limit() {
   limit_ = kNoLimit;
   admit_waiting_io();

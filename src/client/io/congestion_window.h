@@ -15,16 +15,18 @@ class CongestionWindow {
     Ticket(const Ticket&) = delete;
     Ticket& operator=(const Ticket&) = delete;
     ~Ticket() {
-      if (is_admitted()) window_.finish_io(*this);
+      if (running_count_ > 0) window_.finish_io(*this);
     }
 
-    bool is_admitted() const { return running_count_ > 0; }
+    bool is_admitted() const { return running_count_ > 0 || is_exempt_; }
     void try_admit(TimePoint now) {
       window_.stop_growth_if_congested(now);
       if (window_.running_count_ < window_.limit_) admit(now);
     }
     // Returns at the admission or at `deadline`.
     Task<> wait_for_admission(TimePoint deadline);
+    // Admits a waiting or running IO without counting it, because it waits for an outage and not for a drive.
+    void exempt_from_limit();
 
    private:
     friend class CongestionWindow;
@@ -35,6 +37,7 @@ class CongestionWindow {
 
     CongestionWindow& window_;
     size_t running_count_ = 0;  // Of the window, at the admission.
+    bool is_exempt_ = false;
     TimePoint start_time_;
     TimePoint deadline_;
     WaitQueue admission_{window_.environment_};
@@ -46,6 +49,7 @@ class CongestionWindow {
         busy_time_(busy_time),
         max_latency_(std::min<Duration>(1s, io_timeout / 4)) {}
 
+  bool has_limit() const { return limit_ != kNoLimit; }
   // Admits all waiting IO.
   void remove_limit();
 

@@ -61,6 +61,12 @@ bool MirrorGroup::is_responsive() const {
          });
 }
 
+bool MirrorGroup::is_unavailable(bool is_write) const {
+  return !membership_.is_serving || (is_write && !membership_.is_writable) ||
+         std::ranges::any_of(replicas_,
+                             [](const Replica& replica) { return replica.connection->is_unreachable(); });
+}
+
 Status MirrorGroup::make_timeout_error(std::string_view cause) const {
   const auto unreachable = std::ranges::find_if(
       replicas_, [](const Replica& replica) { return replica.connection->is_unreachable(); });

@@ -105,6 +105,8 @@ class MirrorGroup {
   }
   // Whether it serves, and no replica is known to leave requests unanswered.
   bool is_responsive() const;
+  // Whether a request has to wait for another epoch, or for the return of a replica.
+  bool is_unavailable(bool is_write) const;
 
   void prefetch_connections() const {
     for (const Replica& replica : replicas_) replica.connection->prefetch_state();

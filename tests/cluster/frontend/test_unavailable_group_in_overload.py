@@ -6,7 +6,6 @@ import nbd
 
 from frontend_support import Daemon, connect_nbd
 from harness.filtered_drive import FilteredDrive
-from harness.known_issue import expect_defect, known_issue
 from harness.media import erase_cluster
 from pipelined_nbd_support import BLOCK_SIZE
 
@@ -30,7 +29,6 @@ def find_disjoint_offset(group_targets, target_ids):
     )
 
 
-@known_issue("the requests of an unavailable group fill the congestion window of their attachment")
 def test_unavailable_group_blocks_no_read_of_another_group(request, start_cluster):
     cluster = start_cluster(targets=6, drives=1, drive_size="256M", groups_per_volume=3)
     target_ids = cluster.list_process_ids("target")
@@ -66,5 +64,4 @@ def test_unavailable_group_blocks_no_read_of_another_group(request, start_cluste
     run_overload(1)
     cookie = handle.aio_pread(nbd.Buffer(BLOCK_SIZE), read_offset_bytes)
     run_overload(10)
-    with expect_defect():
-        assert handle.aio_command_completed(cookie)
+    assert handle.aio_command_completed(cookie)

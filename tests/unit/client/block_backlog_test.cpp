@@ -1,4 +1,6 @@
 // Updates of one block that arrive at a steady rate, through an outage that outlasts their timeout.
+#include <gtest/gtest-spi.h>
+
 #include "unit/client/client_fixture.h"
 
 namespace twinblock {
@@ -8,10 +10,10 @@ class BlockBacklogTest : public ClientTest {
  protected:
   // Returns the number of submitted writes.
   size_t submit_sector_writes(Client& client, Duration duration) {
-    const size_t write_count = duration / kArrivalInterval;
+    const size_t write_count = duration / arrival_interval_;
     for (size_t index = 0; index < write_count; ++index) {
       start_io(client.volume->write(statuses_.size() * kSectorSize % kBlockSize, sector_));
-      simulation_.run_for(kArrivalInterval);
+      simulation_.run_for(arrival_interval_);
     }
     return write_count;
   }
@@ -27,8 +29,9 @@ class BlockBacklogTest : public ClientTest {
     return failure_count;
   }
 
+  Duration arrival_interval_ = 10ms;
+
  private:
-  static constexpr Duration kArrivalInterval = 10ms;
   const std::vector<std::byte> sector_{kSectorSize, std::byte{1}};
 };
 
@@ -50,6 +53,24 @@ TEST_F(BlockBacklogTest, OutageBelowTheTimeoutFailsNoWrite) {
   run_outage(client, 6s);
   submit_sector_writes(client, 15s);
   EXPECT_EQ(count_failures(0), 0);
+}
+
+using KnownIssueOfSlowWrites = BlockBacklogTest;
+
+TEST_F(KnownIssueOfSlowWrites, SectorWritesSucceedAgainAfterALongOutage) {
+  Client& client = attach(pb::ATTACHMENT_MODE_EXCLUSIVE);
+  fabric_.options.delay = 450ms;
+  submit_sector_writes(client, 80ms);
+  ASSERT_EQ(count_failures(0), 0);
+  arrival_interval_ = 300ms;
+  submit_sector_writes(client, 20s);
+  ASSERT_EQ(count_failures(0), 0);
+  run_outage(client, 14s);
+  submit_sector_writes(client, 40s);
+  const size_t first_index = statuses_.size();
+  submit_sector_writes(client, 15s);
+  const size_t failure_count = count_failures(first_index);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure_count, 0), "failure_count");
 }
 
 }  // namespace
