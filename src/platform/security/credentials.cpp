@@ -25,6 +25,13 @@ constexpr std::chrono::seconds kDefaultLifetime = std::chrono::days(30 * 365);
 constexpr auto kCertificateRoles = std::to_array<std::string_view>(
     {"authority", "administrator", "manager", "target", "client", "reader", "viewer", "provisioner"});
 
+// An invalid date counts as past.
+std::chrono::sys_seconds get_expiry_time(const X509* certificate) {
+  std::tm expiry{};
+  const bool is_valid = ASN1_TIME_to_tm(X509_get0_notAfter(certificate), &expiry) == 1;
+  return std::chrono::sys_seconds(std::chrono::seconds(is_valid ? timegm(&expiry) : 0));
+}
+
 std::string get_subject_field(const X509* certificate, int field_id) {
   std::array<char, 128> text{};
   const int length =
@@ -116,15 +123,13 @@ Result<Credential> parse_credential(std::string pem) {
   auto identity = read_certificate_identity(material->certificate.get());
   if (!identity.is_ok()) return identity.get_status();
   std::array<unsigned char, EVP_MAX_MD_SIZE> digest{};
-  std::tm expiry{};
-  if (X509_pubkey_digest(material->authority.get(), EVP_sha256(), digest.data(), nullptr) != 1 ||
-      ASN1_TIME_to_tm(X509_get0_notAfter(material->certificate.get()), &expiry) != 1) {
+  if (X509_pubkey_digest(material->authority.get(), EVP_sha256(), digest.data(), nullptr) != 1) {
     return take_openssl_error(ErrorCode::kInvalidArgument, "invalid credential");
   }
   return Credential{.pem = std::move(pem),
                     .identity = std::move(*identity),
                     .cluster_id = fmt::format("{:02x}", fmt::join(digest.begin(), digest.begin() + 16, "")),
-                    .expiry_time = std::chrono::sys_seconds(std::chrono::seconds(timegm(&expiry)))};
+                    .expiry_time = get_expiry_time(material->certificate.get())};
 }
 
 Result<PeerIdentity> read_certificate_identity(const X509* certificate) {
@@ -140,6 +145,10 @@ Result<PeerIdentity> read_certificate_identity(const X509* certificate) {
   return identity;
 }
 
+std::chrono::sys_seconds get_enforced_expiry_time(const X509* certificate, Role role) {
+  return is_operator_role(role) ? get_expiry_time(certificate) : std::chrono::sys_seconds::max();
+}
+
 Result<PeerIdentity> get_certificate_identity(const X509* certificate) {
   if (certificate == nullptr) return make_error(ErrorCode::kPermissionDenied, "the peer has no certificate");
   auto identity = read_certificate_identity(certificate);
@@ -147,8 +156,8 @@ Result<PeerIdentity> get_certificate_identity(const X509* certificate) {
     return make_error(ErrorCode::kPermissionDenied,
                       "the authority's credential only issues other credentials");
   }
-  if (identity.is_ok() && is_operator_role(identity->role) &&
-      X509_cmp_current_time(X509_get0_notAfter(certificate)) <= 0)
+  if (identity.is_ok() &&
+      std::time(nullptr) >= get_enforced_expiry_time(certificate, identity->role).time_since_epoch().count())
     return make_error(ErrorCode::kPermissionDenied, "the credential of {} {} has expired",
                       kCertificateRoles[static_cast<size_t>(identity->role)], identity->name);
   return identity;

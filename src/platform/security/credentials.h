@@ -28,6 +28,8 @@ Result<Credential> issue_credential(const Credential& authority, Role role, cons
 Result<Credential> parse_credential(std::string pem);
 // Reads the role, name and serial number. The caller has verified `certificate` against the authority.
 Result<PeerIdentity> read_certificate_identity(const X509* certificate);
+// The maximum, unless `role` is an operator's.
+std::chrono::sys_seconds get_enforced_expiry_time(const X509* certificate, Role role);
 // Also refuses the authority's own certificate, and an operator's that has expired. No other role depends on
 // the clock, so that a wrong one cannot stop IO.
 Result<PeerIdentity> get_certificate_identity(const X509* certificate);

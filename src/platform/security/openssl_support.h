@@ -27,15 +27,6 @@ using OpensslPointer = std::unique_ptr<Object, OpensslDeleter>;
 // Returns "<operation>: <reason>" for the thread's first queued OpenSSL error, and clears the queue.
 Status take_openssl_error(ErrorCode code, std::string_view operation);
 
-// A verification callback that accepts an expired end certificate. The caller must then check the expiry.
-inline int defer_expiry_check(int is_verified, X509_STORE_CTX* context) {
-  if (X509_STORE_CTX_get_error(context) != X509_V_ERR_CERT_HAS_EXPIRED ||
-      X509_STORE_CTX_get_error_depth(context) != 0)
-    return is_verified;
-  X509_STORE_CTX_set_error(context, X509_V_OK);
-  return 1;
-}
-
 struct KeyMaterial {
   OpensslPointer<EVP_PKEY> key;
   OpensslPointer<X509> certificate;

@@ -30,7 +30,7 @@ bool is_issued_by(X509* certificate, X509* authority) {
   const std::unique_ptr<X509_STORE, decltype(&X509_STORE_free)> store(X509_STORE_new(), X509_STORE_free);
   const std::unique_ptr<X509_STORE_CTX, decltype(&X509_STORE_CTX_free)> context(X509_STORE_CTX_new(),
                                                                                 X509_STORE_CTX_free);
-  X509_STORE_set_verify_cb(store.get(), defer_expiry_check);
+  X509_STORE_set_flags(store.get(), X509_V_FLAG_NO_CHECK_TIME);
   return X509_STORE_add_cert(store.get(), authority) == 1 &&
          X509_STORE_CTX_init(context.get(), store.get(), certificate, nullptr) == 1 &&
          X509_verify_cert(context.get()) == 1;
@@ -44,7 +44,7 @@ bool is_signed_by(X509* certificate, std::string text, std::string signature) {
                           text.size()) == 1;
 }
 
-// Precondition: the certificate has been verified with defer_expiry_check().
+// Precondition: the certificate has been verified, except for its dates.
 Result<PeerIdentity> get_unexpired_identity(const X509* certificate,
                                             std::optional<PeerIdentity>* proven_peer) {
   const Result<PeerIdentity> identity = read_certificate_identity(certificate);

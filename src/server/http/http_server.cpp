@@ -84,7 +84,9 @@ class AsioHttpServer final : public HttpServer {
     tls_->use_certificate_chain(asio::buffer(options.server_pem));
     tls_->use_private_key(asio::buffer(options.server_pem), asio::ssl::context::pem);
     tls_->add_certificate_authority(asio::buffer(options.authority_pem));
-    SSL_CTX_set_verify(tls_->native_handle(), SSL_VERIFY_PEER, defer_expiry_check);
+    SSL_CTX_set_verify(tls_->native_handle(), SSL_VERIFY_PEER, nullptr);
+    // The handler checks the expiry, so that it can report and audit the refusal.
+    X509_VERIFY_PARAM_set_flags(SSL_CTX_get0_param(tls_->native_handle()), X509_V_FLAG_NO_CHECK_TIME);
     SSL_CTX_set_num_tickets(tls_->native_handle(), 0);
   }
   void listen(const HostAndPort& address) {

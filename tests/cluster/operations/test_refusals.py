@@ -4,6 +4,7 @@ import contextlib
 import re
 import socket
 import ssl
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -94,6 +95,15 @@ def test_token_of_an_expired_credential_is_refused_and_audited(cluster):
     message = api.send_request("GET", "/v1/status")[1]["message"]
     assert re.fullmatch(r"credential viewer:guest-\d+ has expired", message)
     wait_for_audit_entry(cluster, principal=message.split()[1], message=message)
+
+
+def test_api_accepts_a_credential_from_a_workstation_whose_clock_is_ahead(cluster):
+    command = [TWINBLOCK, "credential", "issue", "viewer", "guest", "--cluster", cluster.directory]
+    subprocess.run(["faketime", "-f", "+3d", *command], cwd=cluster.work_directory, check=True)
+    path = cluster.work_directory / "guest.pem"
+    token = cluster.run("credential", "token", cluster=write_client_config(cluster, path)).stdout.strip()
+    assert ApiClient(cluster, token=token).send_request("GET", "/v1/status")[0] == 200
+    assert ApiClient(cluster, path).send_request("GET", "/v1/status")[0] == 200
 
 
 def test_control_port_audits_an_expired_certificate(cluster):

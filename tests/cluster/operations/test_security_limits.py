@@ -87,7 +87,6 @@ def test_revoked_node_cannot_read_from_targets_that_are_cut_from_the_manager(sta
         assert data is None
 
 
-@known_issue("an open connection outlives the expiry of its credential")
 def test_open_connection_ends_when_its_credential_expires(start_cluster):
     cluster = start_cluster(targets=2)
     cluster.run(
@@ -105,8 +104,8 @@ def test_open_connection_ends_when_its_credential_expires(start_cluster):
     table_count = count_tables()
     assert table_count > 0
     wait_until(lambda: count_tables() > table_count + 1 or top.stderr_path.read_text(), "two more queries")
-    with expect_defect():
-        assert count_tables() <= table_count + 1
+    assert count_tables() <= table_count + 1
+    assert "has expired" in top.stderr_path.read_text()
 
 
 def test_reply_to_a_change_waits_for_its_audit_entry_but_not_for_a_hung_disk(start_cluster):
