@@ -42,6 +42,11 @@ TEST_P(LogBoundaryTest, DamagedRecordThatFillsItsZoneIsNotTakenForTheEnd) {
 TEST_P(LogBoundaryTest, RecordsBeyondAZeroedHeaderNeverReturn) {
   for (const uint64_t offset_bytes : write_zone_filling_record())
     disk->write_bytes(offset_bytes, std::array<std::byte, kSectorSize>{});
+  // Only the sector log can recognize the later records.
+  if (GetParam() == store::kFormatVersion) {
+    EXPECT_EQ(open().get_code(), ErrorCode::kDataLoss);
+    return;
+  }
   ASSERT_TRUE(open().is_ok());
   for (uint64_t version = 100; version < 200; ++version) {
     write({0, 1, version});

@@ -1,4 +1,6 @@
 // R7: opening keeps a last record whose entries it cannot read, and a later call applies it.
+#include <gtest/gtest-spi.h>
+
 #include "unit/store/store_harness.h"
 
 namespace twinblock {
@@ -97,6 +99,51 @@ TEST_F(UnknownTailTest, OmitsTheWritesOfAGroupThatHasRecoveredWithoutThem) {
   toggle_fault();
   EXPECT_TRUE(restore_tail(TailAction::kOmit).is_ok());
   EXPECT_TRUE(has_block(0, 1));
+}
+
+// One zone in the middle of the log tail reads as zeros, so nothing names the zone of the later records.
+TEST(ZeroedLogZone, OpeningFailsAndKeepsTheLaterRecords) {
+  constexpr uint32_t kBlockCount = 50;
+  StoreHarness harness(16 << 20, {}, kBlockSize);
+  for (uint32_t block = 0; block < kBlockCount; ++block) harness.write({block, 1, 10});
+  harness.stop();
+  const uint64_t zone_size_bytes = harness.read_superblock().geometry.zone_size_bytes;
+  const uint64_t offset_bytes = harness.find_headers(20, 10).front() / zone_size_bytes * zone_size_bytes;
+  Buffer content(zone_size_bytes);
+  harness.disk->read_bytes(offset_bytes, content);
+  const auto write_zone = [&](ByteSpan bytes) {
+    harness.stop();
+    const std::unique_ptr<Drive> drive = harness.disk->open(harness.process);
+    ASSERT_TRUE(harness.simulation.run_task(drive->write_durably(offset_bytes, bytes)).is_ok());
+  };
+  Buffer zeros(zone_size_bytes);
+  std::ranges::fill(zeros, std::byte{});
+  write_zone(zeros);
+  EXPECT_EQ(harness.open().get_code(), ErrorCode::kDataLoss);
+  write_zone(content);
+  harness.restart();
+  for (uint32_t block = 0; block < kBlockCount; ++block) ASSERT_TRUE(harness.has_block(block, 10)) << block;
+}
+
+using KnownIssueOfUnknownTails = UnknownTailTest;
+
+TEST_F(KnownIssueOfUnknownTails, CommitThatDeletesASegmentIsRestored) {
+  const auto delete_group = [](BlockStore& destination) -> Task<> {
+    std::ignore = co_await destination.delete_segments(GroupId{2}, std::nullopt);
+  };
+  write({0, 1, 1}, {GroupId{2}, 0, LayerId{2}});
+  TaskScope tasks(process);
+  tasks.spawn(delete_group(*store));
+  write_last_record();
+  toggle_fault();
+  toggle_fault();
+  ASSERT_TRUE(store->find_unknown_tail());
+  const Status status = restore_tail().get_status();
+  const bool is_restored = status.is_ok();
+  EXPECT_TRUE(is_restored || status.get_message().ends_with("cannot be applied late"))
+      << status.get_message();
+  EXPECT_TRUE(has_block(0, is_restored ? 10 : 1));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_restored), "is_restored");
 }
 
 }  // namespace
