@@ -15,6 +15,8 @@ constexpr double kFillToleranceShare = 0.25;
 constexpr double kMinFillTolerance = 0.02;
 // A rebalance waits this long for a drive that has become unusable during it.
 constexpr Duration kAbsentDestinationTimeout = 60s;
+// Below this fraction of a drive's limits, a drain chooses each destination when its move starts.
+constexpr double kTightDrainFraction = 0.9;
 // These bound the time of one call.
 constexpr size_t kMaxFillingSourceCount = 32;
 constexpr int kMaxBalanceMoveCount = 32;
@@ -31,6 +33,13 @@ DriveList list_fullest_drives_first(const ClusterState& state) {
   for (const auto& [key, drive] : state.placeable_drives) drives.push_back(drive);
   std::ranges::reverse(drives);
   return drives;
+}
+
+bool is_nearly_full(const ClusterState& state, const Drive& drive) {
+  const double limit_bytes =
+      state.options.overcommit_ratio * static_cast<double>(drive.stored->capacity_bytes());
+  return static_cast<double>(drive.provisioned_bytes) > kTightDrainFraction * limit_bytes ||
+         get_projected_fraction(drive) > kTightDrainFraction * kFullFraction;
 }
 
 // Charges groups to other drives as if they had moved, until it is destroyed.
@@ -79,13 +88,18 @@ bool is_named(const Group& group, const Drive& drive) {
 
 void ReplicaMover::start_moves() {
   if (state_.is_starting) return;
+  std::erase_if(drain_plan_, [this](const auto& entry) {
+    const auto source = state_.drives.find(entry.first.second);
+    return source == state_.drives.end() || !source->second.stored->is_draining() ||
+           !source->second.groups.contains(entry.first.first);
+  });
   for (auto& entry : state_.drives) {
     Drive& drive = entry.second;
     drive.is_drain_blocked = drive.is_drain_awaiting_repair = false;
     if (!drive.should_move_replicas() || drive.replica_count == 0) continue;
     bool lacks_destination = false;
     const bool is_moving = move_groups(drive, [&](const Group& group) {
-      Drive* destination = placement_.choose_move_destination(group, drive);
+      Drive* destination = choose_drain_destination(group, drive);
       lacks_destination |= destination == nullptr;
       return destination;
     });
@@ -103,6 +117,16 @@ void ReplicaMover::start_moves() {
   end_rebalance();
 }
 
+Drive* ReplicaMover::choose_drain_destination(const Group& group, const Drive& source) {
+  if (const auto entry = drain_plan_.find({group.get_id(), source.get_uuid()}); entry != drain_plan_.end()) {
+    const auto planned = state_.drives.find(entry->second);
+    if (planned != state_.drives.end() &&
+        placement_.make_move_filter(group, source).accepts_drive(planned->second, state_.get_time()))
+      return &planned->second;
+  }
+  return placement_.choose_move_destination(group, source);
+}
+
 bool ReplicaMover::awaits_absent_destination() {
   if (state_.placeable_drives.size() < max_destination_count_)
     return state_.get_time() < destination_deadline_;
@@ -113,6 +137,8 @@ bool ReplicaMover::awaits_absent_destination() {
 
 std::vector<const Group*> ReplicaMover::find_undrainable_groups() {
   std::vector<const Group*> undrainable_groups;
+  decltype(drain_plan_) plan;
+  bool is_tight = false;
   SimulatedMoves moves(state_);
   for (auto& [uuid, drive] : state_.drives) {
     if (!drive.stored->is_draining() || !drive.is_reachable()) continue;
@@ -123,8 +149,11 @@ std::vector<const Group*> ReplicaMover::find_undrainable_groups() {
         continue;
       }
       moves.move_group(*group, drive, *destination);
+      plan[{group->get_id(), uuid}] = destination->get_uuid();
+      is_tight |= is_nearly_full(state_, *destination);
     }
   }
+  if (undrainable_groups.empty()) drain_plan_ = is_tight ? std::move(plan) : decltype(plan)();
   return undrainable_groups;
 }
 

@@ -17,7 +17,9 @@ class ReplicaMover {
   void start_moves();
   // The running moves, and an estimate of those that will follow.
   uint32_t count_pending_moves() const;
-  // Plans the moves of all draining drives, and changes nothing. Returns the groups without a destination.
+  // Plans the moves of all draining drives, and starts none. Returns the groups without a destination. If
+  // there is none and the plan nearly fills a drive, the moves follow it, because other choices may not all
+  // fit.
   std::vector<const Group*> find_undrainable_groups();
   // The moves that a rebalance would make. Changes nothing.
   pb::RebalancePlan plan_rebalance();
@@ -33,6 +35,7 @@ class ReplicaMover {
   // another.
   bool move_groups(Drive& source, const DestinationChooser& choose_destination);
   void start_move(Group& group, Drive& source, Drive& destination);
+  Drive* choose_drain_destination(const Group& group, const Drive& source);
   // The projected used fraction above which a drive gives up data.
   double compute_fill_threshold(bool is_rebalancing) const;
   Drive* choose_relief_destination(Group& group, const Drive& source, double fill_threshold);
@@ -43,6 +46,8 @@ class ReplicaMover {
 
   ClusterState& state_;
   Placement& placement_;
+  // The UUID of the destination, by group and UUID of the source.
+  std::map<std::pair<GroupId, std::string>, std::string> drain_plan_;
   size_t max_destination_count_ = 0;  // Of the placeable drives during this rebalance.
   TimePoint destination_deadline_;
 };
