@@ -52,7 +52,13 @@ Status check_last_copies(const DriveList& drives) {
   for (const Drive* drive : drives) {
     for (const auto& [id, group] : drive->groups) {
       const ReplicaAssignment& assignment = *group->find_assignment(drive->get_uuid());
-      if (!group->has_data() || !may_be_serving(*drive) || !group->is_eligible(assignment)) continue;
+      if (!group->has_data() || !may_be_serving(*drive)) continue;
+      if (!group->is_eligible(assignment)) {
+        // A replica that has rejoined still has the blocks that its mirror has omitted.
+        if (assignment.is_running() && assignment.stored->was_in_sync() && has_omitted_data(*group))
+          TWINBLOCK_RETURN_IF_ERROR(check_omitted_data(*group, *drive, drives));
+        continue;
+      }
       DriveList unusable_drives = drives;
       for (const ReplicaAssignment& other : group->assignments) {
         if (group->is_eligible(other) && other.drive->report.has_mass_corruption() && other.drive != drive)

@@ -8,7 +8,7 @@ from drive_support import read_block
 from harness.machine import wait_until
 from maintenance_support import list_replicas
 from map_damage_support import damage_map_page, find_damage
-from operations_support import get_problems
+from operations_support import assert_refused, get_problems
 from recovery_support import BLOCK_SIZE, MIB, make_block, make_blocks, open_volume
 
 CHECKED_BLOCK_COUNT = 4096
@@ -85,5 +85,22 @@ def test_move_to_a_new_target_ends(start_cluster):
     while not has_moved() and time.monotonic() < deadline:
         time.sleep(0.2)
     assert has_moved()
+    with open_volume(cluster, "data") as handle:
+        assert count_unreadable_blocks(handle) == 0
+
+
+def test_holder_of_omitted_data_keeps_it_available_after_a_restart(start_cluster):
+    cluster = start_with_omitted_data(start_cluster, {"target-1": range(2, 14), "target-2": range(22, 34)})
+    cluster.kill("target-1")
+    wait_until(lambda: "lost_blocks" in get_problems(cluster), "the report of the unreadable blocks")
+    cluster.start()
+    wait_until(lambda: list_replicas(cluster, "syncing"), "the rejoin")
+    wait_until(lambda: "lost_blocks" not in get_problems(cluster), "the end of that report", 30)
+    assert_refused(cluster.run("target", "stop", "target-1", check=False), "the only copy of some blocks")
+
+    cluster.start(targets=4, **{**OPTIONS, "drive_size": "256M"})
+    wait_until(lambda: len(cluster.get_status()["targets"]) == 4, "the new targets")
+    cluster.run("cluster", "rebalance", no_wait=True)
+    cluster.wait_until_healthy(timeout_seconds=30)
     with open_volume(cluster, "data") as handle:
         assert count_unreadable_blocks(handle) == 0

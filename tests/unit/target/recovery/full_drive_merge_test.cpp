@@ -233,6 +233,42 @@ TEST_F(FullMirrorsMergeTest, NeitherOmitsDataWhileAThirdReplicaHasSpace) {
   EXPECT_FALSE(wait_for_copy(0, 3s) || wait_for_copy(1, 3s));
 }
 
+TEST_F(FullMirrorsMergeTest, CopyCompletesIfOnlyASyncingReplicaHasTheOmittedData) {
+  merge_replicas({{0}, {1}});
+  record.set_copy_count(2);
+  activate_epoch({{1}, {0, record.epoch() + 1}, {2, record.epoch() + 1}});
+  ASSERT_NO_FATAL_FAILURE(copy_replica(2));
+  EXPECT_THAT(read_blocks(2, {kMissingBlockCount * 4, kFirstMissingBlock + kMissingBlockCount * 4}),
+              testing::ElementsAre("a", "b"));
+}
+
+TEST_F(FullMirrorsMergeTest, OmittedBlocksCountAsUnreadableOnlyWhileTheirHolderIsAbsent) {
+  const auto count_unreadable_blocks = [&] {
+    simulation.run_for(30s);
+    const auto& reports = targets[1]->heartbeat.unreadable_blocks();
+    return reports.empty() ? 0 : reports[0].block_count();
+  };
+  merge_replicas({{0}, {1}});
+  for (int round = 0; round < 2; ++round) {
+    activate_epoch({{1}});
+    EXPECT_GT(count_unreadable_blocks(), 0);
+    activate_epoch({{1}, {0, record.epoch() + 1}});
+    EXPECT_EQ(count_unreadable_blocks(), 0);
+  }
+}
+
+using KnownIssueOfFullSalvages = FullMirrorsMergeTest;
+
+TEST_F(KnownIssueOfFullSalvages, SalvageCompletesIfTheVersionsOfItsSourcesDoNotFit) {
+  const std::vector<Member> members{{0}, {1}};
+  plan_epoch(members);  // No source has received the writes of this epoch, so the salvage proves no block.
+  activate_epoch(members, pb::GROUP_PHASE_SALVAGING);
+  const bool is_salvaged = wait_for_copy(0, 20s);
+  const auto& copies = targets[0]->heartbeat.copies();
+  ASSERT_TRUE(is_salvaged || (copies.size() == 1 && copies[0].out_of_space_epoch() == record.epoch()));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_salvaged), "is_salvaged");
+}
+
 // Targets 0 and 1 are full of the same data, and each has discards of unwritten blocks that the other lacks.
 class FullMirrorsDiscardTest : public SmallMirrorsTest {
  protected:
