@@ -1,10 +1,13 @@
 """Overcommitted pools that fill unevenly, or lack the space for a rebuild or drain."""
 
+import errno
 import time
 
 from frontend_support import connect_nbd
+from harness.known_issue import expect_defect, known_issue
 from harness.machine import wait_until
-from recovery_support import MIB, check_pattern, open_volume, write_pattern
+from operations_support import edit_config
+from recovery_support import MIB, check_pattern, get_error_number, open_volume, write_pattern
 
 
 def list_used_fractions(cluster):
@@ -44,16 +47,38 @@ def test_blocked_rebuild_leaves_space_for_overwrites(start_cluster):
     cluster.verify_volume("thin")
 
 
-def test_data_moves_off_a_filling_drive(start_cluster):
-    cluster = start_cluster(targets=4, drive_size="64M", overcommit=8, groups_per_volume=1)
+def open_volumes_of_first_target(cluster):
+    """Returns a handle by name. The volumes together exceed the drive of target-1."""
     names = [cluster.create_volume(f"thin-{index}", size="8M") for index in range(20)]
     names = [name for name in names if "target-1" in cluster.get_replica_targets(name)]
     assert len(names) * 8 > 64
     server = cluster.serve(*names)
-    handles = {name: connect_nbd(server.get_uri(name)) for name in names}
+    return {name: connect_nbd(server.get_uri(name)) for name in names}
+
+
+def test_data_moves_off_a_filling_drive(start_cluster):
+    cluster = start_cluster(targets=4, drive_size="64M", overcommit=8, groups_per_volume=1)
+    handles = open_volumes_of_first_target(cluster)
     for name, handle in handles.items():
         write_at_fixed_rate(handle, name, 8 * MIB)
-    wait_until(lambda: cluster.get_status()["used_bytes"] >= 2 * len(names) * 8 * MIB, "the usage reports")
+    wait_until(lambda: cluster.get_status()["used_bytes"] >= 2 * len(handles) * 8 * MIB, "the usage reports")
     wait_until(lambda: max(list_used_fractions(cluster)) < 0.83, "the moves")
     for name, handle in handles.items():
         check_pattern(handle, name, 8 * MIB)
+
+
+@known_issue("a write does not wait for the moves off its full drive")
+def test_writer_that_is_faster_than_the_moves_gets_space(start_cluster):
+    cluster = start_cluster(targets=4, drive_size="64M", overcommit=8, groups_per_volume=1)
+    target_ids = cluster.list_process_ids("target")
+    cluster.kill(*target_ids)
+    for target_id in target_ids:
+        edit_config(cluster.directory / target_id / "config.toml", max_recovery_mib_per_second=1)
+    cluster.start()
+    cluster.wait_until_healthy()
+    handles = open_volumes_of_first_target(cluster)
+    error_number = get_error_number(lambda: [write_pattern(handles[name], name, 8 * MIB) for name in handles])
+    assert error_number in (0, errno.ENOSPC)
+    assert min(list_used_fractions(cluster)) < 0.8
+    with expect_defect():
+        assert error_number == 0

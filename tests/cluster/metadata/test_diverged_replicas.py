@@ -7,6 +7,7 @@ import pytest
 
 from drive_support import flip_bit, get_checkpoint_offset, read_bytes
 from frontend_support import connect_nbd
+from harness.known_issue import expect_defect, known_issue
 from harness.machine import wait_until
 from maintenance_support import format_drive, start_with_one_group, wait_for_problem, wait_for_target_state
 from map_damage_support import write_until_checkpoint
@@ -18,7 +19,7 @@ from metadata_support import (
     wait_for_status_text,
     write_block,
 )
-from operations_support import ApiClient, assert_refused, issue_credential, write_client_config
+from operations_support import ApiClient, assert_refused, get_problems, issue_credential, write_client_config
 from recovery_support import MIB, check_volume, erase_metadata, fill_volume, make_block
 
 
@@ -202,6 +203,25 @@ def test_missed_resize_and_volume_survive_a_second_resize_and_a_drain(fork):
     fork.set_aside(fork.outdated_ids)
     check_volume(cluster, "data", MIB, offset_bytes=6 * MIB)
     check_volume(cluster, "missed", MIB)
+
+
+@known_issue("a group keeps the retained segments of a history whose diverged replicas are deleted")
+def test_deleted_history_frees_the_blocks_of_its_resize(fork):
+    cluster = fork.cluster
+    for index in range(32):  # The resize then shares a group with the last.
+        cluster.create_volume(f"missed-{index}", MIB)
+    cluster.run("volume", "resize", "data", size="8M")
+    fill_volume(cluster, "data", 4 * MIB, offset_bytes=4 * MIB)
+    assert len({cluster.show_volume(name)["groups"][-1]["group_id"] for name in ("data", "missed-31")}) == 1
+    fork.continue_on_outdated_targets()
+    fork.return_current_targets()
+    fork.set_aside(fork.current_ids)
+    wait_until(lambda: cluster.get_status()["used_bytes"] >= 16 * MIB, "the usage reports")
+    cluster.run("cluster", "delete-diverged-replicas")
+    wait_until(lambda: "drive_diverged" not in get_problems(cluster), "the deletion")
+    # Two copies of the 4 MiB that the volume has in the chosen history.
+    with expect_defect():
+        wait_until(lambda: cluster.get_status()["used_bytes"] < 12 * MIB, "the free space", 5)
 
 
 def test_forced_recovery_on_the_rejected_history_waits_for_an_operator(fork):

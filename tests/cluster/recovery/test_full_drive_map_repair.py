@@ -5,6 +5,7 @@ import pytest
 
 from drive_support import read_block
 from frontend_support import connect_nbd
+from harness.known_issue import expect_defect, known_issue
 from harness.machine import wait_until
 from maintenance_support import VOLUME_BYTES, start_targets
 from map_damage_support import LAST_BLOCK, damage_map_page, find_damage
@@ -42,3 +43,23 @@ def test_other_pages_are_readable_after_an_interrupted_map_repair(start_cluster)
     start_targets(cluster, "target-1")
     handle = connect_nbd(cluster.serve("data", mode="read-only").get_uri())
     assert read_block(handle, LAST_BLOCK) == make_block("data", LAST_BLOCK)
+
+
+@known_issue("a map repair that moves to a drive with space may not mark the blocks without a source")
+def test_other_pages_are_readable_if_the_restored_blocks_do_not_fit(start_cluster):
+    cluster = start_with_full_mirrors(start_cluster)
+    cluster.run("target", "stop", "target-1")
+    damage_map_page(cluster, "target-1", 6)
+    for leaf_index in range(7):
+        damage_map_page(cluster, "target-2", leaf_index)
+    find_damage(cluster)
+    wait_until(lambda: "has damaged metadata" in cluster.read_log("target-2"), "the damage report")
+    start_targets(cluster, "target-1")
+    handle = connect_nbd(cluster.serve("data", mode="read-only").get_uri())
+    content = read_block(handle, LAST_BLOCK)
+    if content is None:
+        assert any("no source proves" in cluster.read_log(name) for name in cluster.list_process_ids("target"))
+    else:
+        assert content == make_block("data", LAST_BLOCK)
+    with expect_defect():
+        assert content is not None

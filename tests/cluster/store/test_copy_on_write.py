@@ -56,15 +56,17 @@ def test_drive_with_a_reflink_survives_a_full_file_system(cluster_on_xfs, is_res
     assert "has failed" not in cluster.read_log(TARGET)
 
 
-# XFS can release some space later, which lets the write succeed.
-@known_issue("a drive is hung while its file system has no space for an overwrite", is_strict=False)
+@known_issue("a drive is hung while its file system has no space for an overwrite")
 def test_drive_with_a_reflink_is_not_hung_on_a_full_file_system(cluster_on_xfs):
     cluster = cluster_on_xfs
     with open_volume(cluster, cluster.create_volume("data")) as handle:
-        write_until_a_write_is_refused(cluster, handle, is_restarted=False)
-    deadline = time.monotonic() + 6
-    while time.monotonic() < deadline:
-        log = cluster.read_log(TARGET)
-        with expect_defect():
-            assert "does not complete IO" not in log
-        time.sleep(0.1)
+        filler_path = write_until_a_write_is_refused(cluster, handle, is_restarted=False)
+        # XFS can release some space later, which lets the refused write succeed.
+        deadline = time.monotonic() + 30
+        while time.monotonic() < deadline:
+            log = cluster.read_log(TARGET)
+            with expect_defect():
+                assert "does not complete IO" not in log
+            append_arguments = [f"of={filler_path}", "bs=4K", "oflag=append", "conv=notrunc"]
+            subprocess.run(["dd", "if=/dev/zero", *append_arguments], capture_output=True)
+            write_pattern(handle, "new", 32 * MIB)

@@ -6,7 +6,7 @@ import subprocess
 
 import nbd
 
-from drive_support import link_blank_drive, move_to_small_file_system
+from drive_support import link_blank_drive, move_to_small_file_system, read_bytes
 from frontend_support import connect_nbd, run_program
 from harness.known_issue import expect_defect, known_issue
 from harness.machine import TWINBLOCK, wait_until
@@ -88,18 +88,41 @@ def test_full_file_system_accepts_overwrites(stopped_cluster, exit_stack):
     check_pattern(handle, "new", 16 * MIB)
 
 
-@known_issue("earlier releases leave no repair reserve on a full file system", is_strict=False)
+def send_write_to_mirror_first(cluster):
+    """A new node does not know that target-1 is full. That refuses the writes once target-2 has 4 MiB."""
+    handle = connect_nbd(cluster.serve(cluster.create_volume("refused", "8M")).get_uri())
+    assert get_error_number(lambda: handle.trim(BLOCK_SIZE, 0)) == 0  # Takes a token.
+    cluster.pause("manager-1", "target-1")
+    # A node sends only a part of a large write at a time.
+    cookies = [
+        handle.aio_pwrite(make_blocks("refused", block, 8), block * BLOCK_SIZE)
+        for block in range(0, 8 * MIB // BLOCK_SIZE, 8)
+    ]
+
+    def has_mirror_stored_write():
+        while handle.poll(10) > 0:
+            pass
+        content = read_bytes(cluster.get_drive_path("target-2"), 0, 120 * MIB)
+        return content.count(b"refused:") >= 4 * MIB // BLOCK_SIZE
+
+    wait_until(has_mirror_stored_write, "the writes on target-2", 20)
+    cluster.resume("target-1", "manager-1")
+    while handle.aio_in_flight() > 0:
+        handle.poll(-1)
+    results = {get_error_number(functools.partial(handle.aio_command_completed, cookie)) for cookie in cookies}
+    assert results - {0} == {errno.ENOSPC}
+
+
 @all_releases
-def test_full_target_rejoins_after_an_upgrade(stopped_cluster, exit_stack, release_directory):
+def test_full_target_rejoins_after_an_upgrade(stopped_cluster, exit_stack, request, release_directory):
     cluster = stopped_cluster
     cluster.binary_path = release_directory / "twinblock"
     handle, (mount_path, _) = fill_file_systems(cluster, exit_stack, (40, 120))
-    for offset_mib in range(64, 72):
-        write_one_mib = functools.partial(write_pattern, handle, "refused", MIB, offset_mib * MIB)
-        assert get_error_number(write_one_mib) in (0, errno.ENOSPC)
+    send_write_to_mirror_first(cluster)
     cluster.binary_path = TWINBLOCK
     is_live_upgrade = release_directory in FEATURE_LEVELS
     if is_live_upgrade:
+        request.applymarker(known_issue("earlier releases leave no repair reserve on a full file system"))
         cluster.kill("manager-1")
         cluster.start()
         cluster.wait_until_healthy()
