@@ -1,6 +1,7 @@
 """The targets crash in each of the first checkpoints after an upgrade, which convert earlier log zones."""
 
 import concurrent.futures
+import contextlib
 import random
 import re
 import threading
@@ -13,7 +14,7 @@ from harness.machine import TWINBLOCK, wait_until
 from harness.media import erase_cluster
 from harness.releases import PREVIOUS_TWINBLOCK, needs_previous_release, supported_releases
 from recovery_support import BLOCK_SIZE, MIB, fill_volume, make_block, open_volume
-from upgrade_support import install_binary
+from upgrade_support import install_binary, wait_for_highest_feature_level
 
 VOLUME_MIB = 88
 BLOCK_COUNT = VOLUME_MIB * MIB // BLOCK_SIZE
@@ -91,10 +92,8 @@ def restart_cluster(cluster, binary_path):
     cluster.wait_until_healthy()
 
 
-@needs_previous_release
-@supported_releases
-def test_crashes_in_the_first_checkpoints_leave_each_copy_intact(stopped_cluster, request, release_directory):
-    cluster = stopped_cluster
+def start_with_earlier_log_zones(cluster, request, release_directory):
+    """Fills the volume under release 1.1.0, and restarts the cluster from `release_directory`."""
     install_binary(cluster, PREVIOUS_TWINBLOCK)
     cluster.start(targets=2, drive_size="128M", log_size="24M", overcommit=2)
     target_ids = cluster.list_process_ids("target")
@@ -106,23 +105,59 @@ def test_crashes_in_the_first_checkpoints_leave_each_copy_intact(stopped_cluster
     cluster.start()
     fill_volume(cluster, cluster.create_volume("data", f"{VOLUME_MIB}M"), VOLUME_MIB * MIB)
     restart_cluster(cluster, release_directory / "twinblock")
-    restart_cluster(cluster, TWINBLOCK)
 
+
+@contextlib.contextmanager
+def run_checked_load(cluster):
+    """Overwrites the volume during the body, and then checks its content and each copy."""
     with open_volume(cluster, "data") as handle, concurrent.futures.ThreadPoolExecutor() as executor:
         load = OverwriteLoad(handle)
         writer = executor.submit(load.write_until_stopped)
         try:
-            for _ in range(CRASH_COUNT):
-                wait_for_checkpoint(cluster.get_target_status(target_ids[0])["metrics_address"])
-                cluster.kill(*target_ids)
-                cluster.start()
-            wait_for_checkpoint(cluster.get_target_status(target_ids[0])["metrics_address"])
+            yield
         finally:
             load.should_stop.set()
         writer.result()
         cluster.wait_until_healthy()
         # It reads each copy alone, and repairs nothing. The logs would show an earlier repair.
         cluster.verify_volume("data")
-        for target_id in target_ids:
+        for target_id in cluster.list_process_ids("target"):
             assert not re.search("checksum|cannot verify|is damaged|were shared", cluster.read_log(target_id))
         load.check_content()
+
+
+def crash_in_checkpoints(cluster, target_ids):
+    for _ in range(CRASH_COUNT):
+        wait_for_checkpoint(cluster.get_target_status(target_ids[0])["metrics_address"])
+        cluster.kill(*target_ids)
+        cluster.start()
+    wait_for_checkpoint(cluster.get_target_status(target_ids[0])["metrics_address"])
+
+
+@needs_previous_release
+@supported_releases
+def test_crashes_in_the_first_checkpoints_leave_each_copy_intact(stopped_cluster, request, release_directory):
+    cluster = stopped_cluster
+    start_with_earlier_log_zones(cluster, request, release_directory)
+    restart_cluster(cluster, TWINBLOCK)
+    with run_checked_load(cluster):
+        crash_in_checkpoints(cluster, cluster.list_process_ids("target"))
+
+
+@needs_previous_release
+@supported_releases
+def test_serving_cluster_upgrades_despite_crashes_in_the_first_checkpoints(
+    stopped_cluster, request, release_directory
+):
+    cluster = stopped_cluster
+    start_with_earlier_log_zones(cluster, request, release_directory)
+    with run_checked_load(cluster):
+        install_binary(cluster, TWINBLOCK)
+        for process_id in ("manager-1", *cluster.list_process_ids("target")):
+            cluster.kill(process_id)
+            cluster.start()
+            if process_id.startswith("target"):
+                crash_in_checkpoints(cluster, [process_id])
+                cluster.run("target", "resume", process_id)  # Ends the quarantine after its crashes.
+            cluster.wait_until_healthy()
+        wait_for_highest_feature_level(cluster)
