@@ -11,4 +11,4 @@ that window gone. It waited for the first drive while it held the second, and ot
 
 **Cost.** Such a write asks the later drives again.
 
-**Tests.** `ReservationOrderTest`, which timed out before the fix, and the tester's `test_writes_on_nearly_full_drives_succeed_or_get_no_space`.
+**Tests.** `ReservationOrderTest`, which timed out before the fix, and `PausedReservationTest`. That is the tester's scenario in simulated time, because on real processes it had a margin of only 1.1 s. It fails without the release of later reservations.

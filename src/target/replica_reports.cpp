@@ -93,6 +93,11 @@ void Replica::report_repair(uint64_t repair_id, bool is_complete, bool is_out_of
   result.set_is_out_of_space(is_out_of_space);
 }
 
+bool Replica::has_refused_writes() const {
+  return is_serving() && !service_->repair.get_refused_write_holders().empty() &&
+         shard_.feature_level >= FeatureLevel::kLevel4;
+}
+
 void Replica::add_to_heartbeat(pb::ShardHeartbeat& heartbeat,
                                std::map<AttachmentId, TimePoint>& grant_times) {
   if (!unreadable_blocks_.is_empty()) {
@@ -101,9 +106,10 @@ void Replica::add_to_heartbeat(pb::ShardHeartbeat& heartbeat,
     report.set_group_id(to_integer(group_id_));
     report.set_drive_uuid(drive_.get_store().get_identity().drive_uuid);
   }
-  if (!is_member() || (admits_clients() && jobs_.find_copy() == nullptr && !service_->completion &&
-                       !service_->acceptance_result && !service_->is_rejoin_requested &&
-                       locks_.get_lock_count() == 0 && !locks_.is_token_counter_low())) {
+  if (!is_member() ||
+      (admits_clients() && jobs_.find_copy() == nullptr && !service_->completion &&
+       !service_->acceptance_result && !service_->is_rejoin_requested && !has_refused_writes() &&
+       locks_.get_lock_count() == 0 && !locks_.is_token_counter_low())) {
     if (unreadable_blocks_.is_empty()) unlink();
     return;
   }
@@ -113,13 +119,18 @@ void Replica::add_to_heartbeat(pb::ShardHeartbeat& heartbeat,
                           Epoch{active_record_.epoch()} == installed_epoch_ &&
                           transition_lock_.get_available_count() > 0;
   const bool is_rejoin_requested = is_serving() && service_->is_rejoin_requested;
-  if (is_damaged || is_rejoin_requested || locks_.is_token_counter_low()) {
+  const bool needs_epoch = is_damaged || is_rejoin_requested || locks_.is_token_counter_low();
+  if (needs_epoch || has_refused_writes()) {
     pb::EpochRequest& request = *heartbeat.add_epoch_requests();
     request.set_group_id(to_integer(group_id_));
     request.set_epoch(to_integer(installed_epoch_));
     request.set_drive_uuid(get_reported_drive_uuid());
     request.set_is_damaged(is_damaged);
     request.set_is_rejoin_requested(is_rejoin_requested);
+    if (!needs_epoch) {
+      const std::vector<std::string>& drive_uuids = service_->repair.get_refused_write_holders();
+      request.mutable_refused_write_holder_uuids()->Add(drive_uuids.begin(), drive_uuids.end());
+    }
   }
   if (!is_serving()) return;
   locks_.collect_grant_times(grant_times);

@@ -9,6 +9,7 @@
 #include "manager/groups/group_reconciler.h"
 #include "manager/groups/handover.h"
 #include "manager/groups/lost_blocks.h"
+#include "manager/groups/refused_writes.h"
 #include "manager/groups/salvage_sources.h"
 #include "manager/groups/unreadable_blocks.h"
 #include "protocol/group_record.h"
@@ -143,6 +144,8 @@ void GroupReconciler::handle_heartbeat(const Shard& shard, const pb::ShardHeartb
         return;
       if (request.is_damaged() && is_resynchronization_in_flight(group, assignment)) return;
       if (request.is_damaged() ? assignment.stored->is_damaged() : group.needs_epoch()) return;
+      if (!request.refused_write_holder_uuids().empty())
+        return handle_refused_writes(state_, group, assignment, request);
       if (request.is_damaged()) {
         mark_coverage("manager_damaged_replica");
         state_.edit_assignment(group, assignment).set_is_damaged(true);

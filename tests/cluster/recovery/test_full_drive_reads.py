@@ -7,11 +7,10 @@ import pytest
 
 from drive_support import link_blank_drive
 from frontend_support import connect_nbd
-from harness.known_issue import expect_defect, known_issue
 from harness.machine import TWINBLOCK, wait_until
 from harness.media import erase_cluster
 from harness.releases import PREVIOUS_TWINBLOCK, needs_previous_release
-from recovery_support import BLOCK_SIZE, MIB, check_pattern, get_error_number, open_volume, write_pattern
+from recovery_support import BLOCK_SIZE, MIB, check_pattern, open_volume, write_pattern
 
 WRITTEN_BYTES = 24 * MIB
 REFUSED_BYTES = 16 * MIB
@@ -124,27 +123,24 @@ def test_fence_completes_between_cut_mirrors_of_which_one_is_full(start_cluster,
     check_pattern(handle, "data", WRITTEN_BYTES)
 
 
-def read_beside_a_remaining_writer(start_cluster, writer_path):
-    """Returns the cluster, and the error number of a read of the refused range."""
+@both_writers
+def test_refused_write_is_readable_beside_a_remaining_writer(start_cluster, writer_path):
     cluster, server, handle = fill_smaller_mirror(start_cluster, writer_path, mode="shared")
     other_handle = connect_nbd(cluster.serve("data", mode="shared").get_uri())
     write_pattern(other_handle, "data", MIB)
     handle.shutdown()
     assert server.terminate() == 0
-    return cluster, get_error_number(lambda: list_applied_blocks(other_handle))
-
-
-def test_refused_write_is_readable_beside_a_remaining_writer(start_cluster):
-    cluster, error_number = read_beside_a_remaining_writer(start_cluster, TWINBLOCK)
-    assert error_number == 0
+    applied_blocks = list_applied_blocks(other_handle)
+    cluster.wait_until_healthy()
     cluster.verify_volume("data")
+    other_handle.trim(WRITTEN_BYTES, 0)
+    assert list_applied_blocks(other_handle) == applied_blocks
 
 
-# In about 1% of runs, target-1 keeps no more of the write than fits in the reserve of target-2.
-@known_issue("an earlier node's refused write is not reverted beside another writer", is_strict=False)
 @needs_previous_release
-def test_refused_write_of_an_earlier_node_is_readable_beside_a_remaining_writer(start_cluster):
-    _, error_number = read_beside_a_remaining_writer(start_cluster, PREVIOUS_TWINBLOCK)
-    assert error_number in (0, errno.ENOSPC)
-    with expect_defect():
-        assert error_number == 0
+def test_copies_become_equal_while_the_earlier_writer_stays_attached(start_cluster):
+    cluster, _, handle = fill_smaller_mirror(start_cluster, PREVIOUS_TWINBLOCK)
+    wait_until(lambda: cluster.run("volume", "verify", "data", check=False).returncode == 0, "equal copies")
+    cluster.wait_until_healthy()
+    check_pattern(handle, "data", WRITTEN_BYTES)
+    check_that_free_space_applies_no_block(handle)

@@ -1,6 +1,10 @@
 // C7: writes that do not fit on one replica, and are larger than its repair reserve.
 #include <gtest/gtest-spi.h>
 
+#include <ranges>
+
+#include "protocol/drive_checksum.h"
+#include "protocol/group_record.h"
 #include "sim_environment/commit_counters.h"
 #include "unit/client/client_fixture.h"
 
@@ -10,6 +14,14 @@ namespace {
 constexpr uint64_t kMib = 1 << 20;
 constexpr uint64_t kReadBytes = 128 << 10;
 constexpr uint64_t kRefusedBytes = 8 * kMib;
+
+pb::AdminRequest make_wide_volume_request(const std::string& name, uint64_t size_bytes) {
+  pb::AdminRequest request;
+  request.mutable_create_volume()->set_name(name);
+  request.mutable_create_volume()->set_size_bytes(size_bytes);
+  request.mutable_create_volume()->set_copy_count(3);
+  return request;
+}
 
 class RefusedWriteTest : public ClientTest {
  protected:
@@ -85,11 +97,7 @@ class RefusedWriteTest : public ClientTest {
 };
 
 TEST_F(RefusedWriteTest, RangeIsReadableAfterADetachWithThreeCopies) {
-  pb::AdminRequest request;
-  request.mutable_create_volume()->set_name("wide");
-  request.mutable_create_volume()->set_size_bytes(16 * kMib);
-  request.mutable_create_volume()->set_copy_count(3);
-  run_admin(request);
+  run_admin(make_wide_volume_request("wide", 16 * kMib));
   Client& writer = attach(pb::ATTACHMENT_MODE_EXCLUSIVE, 10s, "wide");
   ASSERT_NO_FATAL_FAILURE(fill_small_drive(writer));
   ASSERT_EQ(wait_for(start_io(writer.volume->detach())), ErrorCode::kOk);
@@ -168,6 +176,23 @@ TEST_F(RefusedWriteTest, IdleWriterLearnsThatAnotherHasFilledTheDrive) {
             ErrorCode::kNoSpace);
   ASSERT_NO_FATAL_FAILURE(send_refused_write(idle_writer));
   expect_equal_copies();
+}
+
+TEST_F(RefusedWriteTest, WriterThatHasNotPolledDoesNotUseItsEarlierWindow) {
+  ASSERT_NO_FATAL_FAILURE(replace_mirror_by_small_drive());
+  create_volume("other", 16 * kMib);
+  Client& idle_writer = attach(pb::ATTACHMENT_MODE_EXCLUSIVE);
+  ASSERT_EQ(write_bytes(idle_writer, 0, make_bytes(1)), ErrorCode::kOk);
+  idle_writer.process.pause();
+  ASSERT_EQ(write_bytes(attach(pb::ATTACHMENT_MODE_EXCLUSIVE, 10s, "other"), 0, make_bytes(1, 8 * kMib)),
+            ErrorCode::kNoSpace);
+  simulation_.run_for(1s);
+  requests_.clear();
+  const Bytes data = make_bytes(2, 16 * kBlockSize);
+  const PendingStatus& status = start_io(idle_writer.volume->write(8 * kMib, data));
+  idle_writer.process.resume();
+  EXPECT_EQ(wait_for(status), ErrorCode::kNoSpace);
+  EXPECT_EQ(count_requests(Opcode::kWrite), 0);
 }
 
 TEST_F(RefusedWriteTest, CopiesAreEqualIfTheFileSystemOfASparseDriveFills) {
@@ -250,19 +275,175 @@ TEST_P(ReservationOrderTest, WritesOfManyNodesDoNotWaitForEachOther) {
 
 INSTANTIATE_TEST_SUITE_P(EachLargerDrive, ReservationOrderTest, testing::Values(0, 1));
 
-using KnownIssueOfRefusedWrites = RefusedWriteTest;
+// Three nearly full drives. The first in the order of the reservations has 5 MiB and a window, and the others
+// 1 MiB and none.
+class PausedReservationTest : public ClientTest {
+ protected:
+  void SetUp() override {
+    ClientTest::SetUp();
+    run_admin(make_wide_volume_request("filler", 64 * kMib));
+    for (Target& target : targets_) replace_disk(target, 16 * kMib);
+    do {
+      replace_disk(targets_.front(), 20 * kMib + kMib / 2);
+    } while (list_ordered_targets().front() != &targets_.front());
+    Client& filler = attach(pb::ATTACHMENT_MODE_EXCLUSIVE, 10s, "filler");
+    // New volumes are refused once the drives are full.
+    while (writers_.size() < 12) {
+      const std::string name = fmt::format("data-{}", writers_.size());
+      run_admin(make_wide_volume_request(name, 64 * kMib));
+      writers_.push_back(&attach(pb::ATTACHMENT_MODE_EXCLUSIVE, 2800ms, name));
+    }
+    ASSERT_EQ(write_bytes(filler, 0, make_bytes(1, 16 * kMib)), ErrorCode::kNoSpace);
+    ASSERT_EQ(wait_for(start_io(filler.volume->write_zeroes(0, kMib))), ErrorCode::kOk);
+  }
+  void replace_disk(Target& target, uint64_t size_bytes) {
+    target.shard.reset();
+    target.disk = simulation_.create_disk("small", size_bytes);
+    start_target(target);
+    simulation_.run_for(120s);
+  }
+  std::vector<Target*> list_ordered_targets() {
+    std::map<uint32_t, Target*> targets;
+    const pb::AdminReply volume = show_volume("filler");
+    for (const pb::Replica& replica : volume.groups(0).replicas()) {
+      targets[compute_drive_checksum(replica.drive_uuid())] = &*std::ranges::find(
+          targets_, replica.target_name(), [](const Target& target) { return target.process.get_name(); });
+    }
+    TWINBLOCK_CHECK(targets.size() == 3);
+    const auto values = std::views::values(targets);
+    return {values.begin(), values.end()};
+  }
 
-TEST_F(KnownIssueOfRefusedWrites, RangeIsReadableIfAnotherFileFillsTheFileSystemJustBeforeTheWrite) {
+  std::vector<Client*> writers_;
+};
+
+TEST_F(PausedReservationTest, WritesSucceedOrGetNoSpaceBeforeAReservationExpires) {
+  simulation_.run_for(11s);  // The window opens again, and then fits only small writes.
+  for (Client* writer : writers_) ASSERT_EQ(write_bytes(*writer, 0, make_bytes(1)), ErrorCode::kOk);
+
+  const std::array paused_processes{&manager_process_, &list_ordered_targets()[1]->process};
+  for (sim::Process* process : paused_processes) process->pause();
+  const Bytes small_data = make_bytes(2, 8 * kBlockSize);
+  const Bytes large_data = make_bytes(3, 32 * kBlockSize);
+  std::vector<const PendingStatus*> statuses;
+  for (uint64_t index = 1; index <= 48; ++index)
+    statuses.push_back(&start_io(writers_.front()->volume->write(index * kMib, small_data)));
+  simulation_.run_for(200ms);
+  for (Client* writer : writers_ | std::views::drop(1)) {
+    for (uint64_t index = 1; index <= 8; ++index)
+      statuses.push_back(&start_io(writer->volume->write(index * kMib, large_data)));
+  }
+  simulation_.run_for(1200ms);  // They close the window of the first drive, and reserve all of its space.
+  for (sim::Process* process : paused_processes) process->resume();
+  std::set<ErrorCode> results;
+  for (const PendingStatus* status : statuses) results.insert(wait_for(*status));
+  EXPECT_EQ(results, std::set({ErrorCode::kOk, ErrorCode::kNoSpace}));
+}
+
+// Another file fills the file system under one mirror just before a write, which so has no reservation.
+class UnreservedWriteTest : public RefusedWriteTest {
+ protected:
+  void send_unreserved_write(Client& writer) {
+    ASSERT_EQ(write_bytes(writer, 0, make_bytes(1)), ErrorCode::kOk);
+    former_->disk->faults.is_full = true;
+    former_->process.pause();
+    const Bytes data = make_bytes(2, 8 * kBlockSize);
+    std::vector<const PendingStatus*> statuses;
+    for (uint64_t offset_bytes = 0; offset_bytes < kRefusedBytes; offset_bytes += data.size())
+      statuses.push_back(&start_io(writer.volume->write(8 * kMib + offset_bytes, data)));
+    simulation_.run_for(50ms);
+    former_->process.resume();
+    ErrorCodes results;
+    for (const PendingStatus* status : statuses) results.insert(wait_for(*status));
+    results.erase(ErrorCode::kOk);
+    ASSERT_EQ(results, ErrorCodes{ErrorCode::kNoSpace});
+    ASSERT_GT(large_->disk->get_allocated_bytes(), former_->disk->get_allocated_bytes() + 2 * kMib);
+  }
+  ErrorCodes read_after_power_loss_without_mirror(Client& writer) {
+    writer.process.pause();
+    for (Target* target : {large_, former_}) target->shard.reset();
+    former_->commit_counters = nullptr;
+    for (Target* target : {large_, former_}) {
+      target->disk->lose_power();
+      start_target(*target);
+    }
+    simulation_.run_for(30s);
+    large_->shard.reset();
+    simulation_.run_for(10s);
+    return read_refused_range(attach(pb::ATTACHMENT_MODE_READ_ONLY, 2s));
+  }
+  void expect_healthy_equal_copies(const std::string& name = "data") {
+    expect_equal_copies(name);
+    const pb::AdminReply volume = show_volume(name);
+    EXPECT_TRUE(std::ranges::all_of(volume.groups(0).replicas(), is_in_sync));
+  }
+};
+
+TEST_F(UnreservedWriteTest, RangeIsReadableAfterADetachBesideAnotherWriter) {
   Client& writer = attach(pb::ATTACHMENT_MODE_SHARED);
   Client& other_writer = attach(pb::ATTACHMENT_MODE_SHARED);
   ASSERT_EQ(write_bytes(other_writer, 0, make_bytes(1)), ErrorCode::kOk);
-  former_->disk->faults.is_full = true;
-  former_->disk->faults.latency = 5ms;
-  ASSERT_EQ(write_bytes(writer, 8 * kMib, make_bytes(2, kRefusedBytes)), ErrorCode::kNoSpace);
+  ASSERT_NO_FATAL_FAILURE(send_unreserved_write(writer));
   ASSERT_EQ(wait_for(start_io(writer.volume->detach())), ErrorCode::kOk);
+  EXPECT_EQ(read_refused_range(other_writer), ErrorCodes());
   simulation_.run_for(12s);
-  ErrorCodes errors = read_refused_range(other_writer);
-  const bool is_readable = errors.erase(ErrorCode::kNoSpace) == 0;
+  expect_healthy_equal_copies();
+}
+
+TEST_F(UnreservedWriteTest, CopiesBecomeEqualWhileTheWriterStaysAttached) {
+  Client& writer = attach(pb::ATTACHMENT_MODE_EXCLUSIVE);
+  ASSERT_NO_FATAL_FAILURE(send_unreserved_write(writer));
+  simulation_.run_for(6s);
+  expect_healthy_equal_copies();
+  const uint32_t epoch = show_volume().groups(0).epoch();
+  EXPECT_EQ(read_refused_range(writer), ErrorCodes());
+  simulation_.run_for(30s);
+  EXPECT_EQ(show_volume().groups(0).epoch(), epoch);
+}
+
+TEST_F(UnreservedWriteTest, RangeIsReadableAfterAPowerLossAndTheLossOfTheMirror) {
+  Client& writer = attach(pb::ATTACHMENT_MODE_EXCLUSIVE);
+  ASSERT_NO_FATAL_FAILURE(send_unreserved_write(writer));
+  simulation_.run_for(6s);
+  EXPECT_EQ(read_after_power_loss_without_mirror(writer), ErrorCodes());
+}
+
+TEST_F(UnreservedWriteTest, BothHoldersOfThreeCopiesDropTheWrite) {
+  add_target("target-third");
+  small_->shard.reset();
+  simulation_.run_for(60s);
+  run_admin(make_wide_volume_request("wide", 16 * kMib));
+  Client& writer = attach(pb::ATTACHMENT_MODE_EXCLUSIVE, 10s, "wide");
+  ASSERT_NO_FATAL_FAILURE(send_unreserved_write(writer));
+  ASSERT_EQ(wait_for(start_io(writer.volume->detach())), ErrorCode::kOk);
+  EXPECT_EQ(read_refused_range(attach(pb::ATTACHMENT_MODE_EXCLUSIVE, 10s, "wide")), ErrorCodes());
+  simulation_.run_for(12s);
+  expect_healthy_equal_copies("wide");
+}
+
+TEST_F(UnreservedWriteTest, GroupServesIfTheFullReplicaIsLostDuringTheRejoin) {
+  Client& writer = attach(pb::ATTACHMENT_MODE_EXCLUSIVE);
+  ASSERT_NO_FATAL_FAILURE(send_unreserved_write(writer));
+  const auto is_rejoining = [this] {
+    const pb::AdminReply volume = show_volume();
+    return !std::ranges::all_of(volume.groups(0).replicas(), is_in_sync);
+  };
+  former_->disk->faults.latency = 5ms;
+  for (int step = 0; step < 10'000 && !is_rejoining(); ++step) simulation_.run_for(1ms);
+  ASSERT_TRUE(is_rejoining());
+  former_->shard.reset();
+  EXPECT_EQ(read_bytes(writer, 0), make_bytes(1));
+  EXPECT_EQ(read_refused_range(writer), ErrorCodes());
+}
+
+using KnownIssueOfRefusedWrites = UnreservedWriteTest;
+
+TEST_F(KnownIssueOfRefusedWrites, RangeIsReadableIfThePowerFailsBeforeTheRejoin) {
+  Client& writer = attach(pb::ATTACHMENT_MODE_EXCLUSIVE);
+  ASSERT_NO_FATAL_FAILURE(send_unreserved_write(writer));
+  simulation_.run_for(500ms);
+  ErrorCodes errors = read_after_power_loss_without_mirror(writer);
+  const bool is_readable = errors.erase(ErrorCode::kDataLoss) == 0;
   EXPECT_EQ(errors, ErrorCodes());
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_readable), "is_readable");
 }

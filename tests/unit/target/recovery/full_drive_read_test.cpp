@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "unit/target/recovery/full_drive_fixture.h"
 
 namespace twinblock::test {
@@ -123,6 +125,46 @@ TEST_F(FullDriveReadTest, CopyThatHasPassedAVersionWithoutDataDoesNotComplete) {
   free_space();
   EXPECT_TRUE(wait_for_copy(0));
   EXPECT_EQ(read_block(0, kComparedBlock), "n");
+}
+
+// Target 1 holds a write that target 0 refuses.
+class RefusedWriteHolderTest : public FullDriveReadTest {
+ protected:
+  RefusedWriteHolderTest() {
+    raise_feature_level(1);
+    write({1}, make_write(kFirstMissingBlock, take_version(), 'n'), false);
+  }
+  bool does_holder_request_rejoin() {
+    simulation.run_for(4s);
+    const auto& requests = targets[1]->heartbeat.epoch_requests();
+    return requests.size() == 1 && requests[0].refused_write_holder_uuids_size() == 1 &&
+           requests[0].refused_write_holder_uuids(0) == record.replicas(1).drive_uuid();
+  }
+};
+
+TEST_F(RefusedWriteHolderTest, RequestsARejoinUntilTheRepairFits) {
+  EXPECT_TRUE(does_holder_request_rejoin());
+  EXPECT_TRUE(targets[0]->heartbeat.epoch_requests().empty());
+  free_space();
+  EXPECT_FALSE(does_holder_request_rejoin());
+}
+
+TEST_F(RefusedWriteHolderTest, RequestsNoRejoinIfTheWriteMayHaveBeenAcknowledged) {
+  merge_replicas({{.target_index = 0, .is_unproven = true}, {1}});
+  ASSERT_EQ(read_block(0, kFirstMissingBlock), "torn");
+  EXPECT_FALSE(does_holder_request_rejoin());
+}
+
+using KnownIssueOfFullHolders = RefusedWriteHolderTest;
+
+TEST_F(KnownIssueOfFullHolders, RequestsARejoin) {
+  targets[1]->disks[0]->faults.is_full = true;
+  for (uint32_t block = 2 * kFirstMissingBlock;
+       call(1, make_write(block, take_version(), 'n')).header.code == ErrorCode::kOk;)
+    ++block;
+  const bool is_rejoin_requested = does_holder_request_rejoin();
+  EXPECT_EQ(read_as_client(kFirstMissingBlock), "zero");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_rejoin_requested), "is_rejoin_requested");
 }
 
 // Target 0 succeeds the evicted target 2, and the mirror fails. KnownIssueOfSkippedHandover starts from this
