@@ -8,6 +8,8 @@
 
 **Fix.** A listed block whose repair lacks only space is no longer counted, as was already so for torn blocks. The stop of a rejoined replica is refused while all `in_sync` ones have omitted data.
 
+My first version still failed the tester's script: the replica erased its record of omitted data again, because it skipped all listed blocks.
+
 **Cost.** That stop is refused even if the replica lacks those blocks too.
 
 **Tests.** `FullMirrorsMergeTest.OmittedBlocksCountAsUnreadableOnlyWhileTheirHolderIsAbsent`, which failed before, and `test_holder_of_omitted_data_keeps_it_available_after_a_restart`.

@@ -254,6 +254,8 @@ TEST_F(FullMirrorsMergeTest, OmittedBlocksCountAsUnreadableOnlyWhileTheirHolderI
     EXPECT_GT(count_unreadable_blocks(), 0);
     activate_epoch({{1}, {0, record.epoch() + 1}});
     EXPECT_EQ(count_unreadable_blocks(), 0);
+    for (int second = 0; second < 20; ++second, simulation.run_for(1s))
+      ASSERT_EQ(targets[1]->heartbeat.drives(0).omitted_data_group_ids_size(), 1) << second;
   }
 }
 
