@@ -77,6 +77,31 @@ Status wait_for_etcd_quorum(EtcdClient& client, Duration timeout) {
   return retry_until(timeout, [&] { return read_linearizably(client); });
 }
 
+Status check_etcd_replacement(const EtcdConfig& config, const std::string& name,
+                              const std::string& peer_url) {
+  for (const std::string& endpoint : config.endpoints) {
+    EtcdConfig member_config = config;
+    member_config.endpoints = {endpoint};
+    const Result<std::unique_ptr<EtcdClient>> client = EtcdClient::create(member_config);
+    if (!client.is_ok()) return client.get_status();
+    // A learner refuses this read, and a member that is cut off fails it.
+    if (!read_linearizably(**client).is_ok()) continue;
+    const Result<json> reply =
+        (*client)->send_request("cluster/member/list", json::object(), kRequestTimeout);
+    if (!reply.is_ok()) continue;
+    const json& members = get_etcd_array(*reply, "/members");
+    TWINBLOCK_RETURN_IF_ERROR(check_peer_url(members, name, peer_url));
+    for (const json& member : members) {
+      if (get_etcd_string(member, "/name") != name ||
+          get_etcd_string(member, "/ID") != get_etcd_string(*reply, "/header/member_id"))
+        continue;
+      return make_error(ErrorCode::kInvalidArgument, "etcd member {} is running at {}; stop it first",
+                        quote_text(name), endpoint);
+    }
+  }
+  return {};
+}
+
 Result<std::string> add_etcd_learner(EtcdClient& client, const std::string& name,
                                      const std::string& peer_url) {
   std::vector<std::string> peers;

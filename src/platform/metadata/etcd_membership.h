@@ -12,6 +12,10 @@ namespace twinblock {
 // Whether the members that `client` reaches can answer a linearizable read within `timeout`.
 Status wait_for_etcd_quorum(EtcdClient& client, Duration timeout);
 
+// Fails if the voting member `name` answers at one of the endpoints, because its removal could end the
+// quorum, or if `peer_url` belongs to another member.
+Status check_etcd_replacement(const EtcdConfig& config, const std::string& name, const std::string& peer_url);
+
 // Removes the member that has `name` or `peer_url`, and any learner that has never started. Then adds a
 // learner with `peer_url`. Returns the value of --initial-cluster with which to start it, on an empty data
 // directory. Can be repeated.

@@ -32,6 +32,14 @@ def add_etcd_learner(cluster, member_id, peer_url):
     return cluster.run("cluster", "replace-etcd-member", member_id, check=False, **options)
 
 
+def test_running_etcd_member_is_not_replaced(start_cluster):
+    cluster = start_cluster(managers=3, targets=2)
+    cluster.kill("etcd-2")
+    cluster.create_volume("before")
+    assert_refused(add_etcd_learner(cluster, "etcd-1", read_peer_url(cluster, "etcd-1")), "stop it first")
+    cluster.create_volume("after")
+
+
 def test_credential_that_is_issued_after_a_short_write_is_revoked_by_name(start_cluster):
     cluster = start_cluster(targets=2)
     # As on a full disk, only 2 bytes of the next line are written.
