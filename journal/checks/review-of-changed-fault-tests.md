@@ -1,0 +1,41 @@
+# Review of changed fault tests
+
+A model that wrote none of these changes read each changed or deleted assertion, limit, workload and oracle in `tests/` from 1102b08e to 6ea2e36a, except those of
+[the earlier review](review-of-strict-checks.md). It ran none of these tests, no simulator seed and no mutation, so "fails without the fix" is their authors' statement.
+
+## Weaker, or not strict enough
+
+| Check | Gap | What to assert | State |
+|---|---|---|---|
+| `test_steady_sector_writes.py` | 74ba8605 deleted it 11 minutes after f89391f3 had added it, and gives no reason. | Restore it. | Open |
+| The simulator's excuse for a diverged replica (80d5378d) | It takes a branch without a parent for a reused group id. Since 46724757 every group has one, so a forced recovery again excuses every group. | Compare the ids of the first branches. | Open |
+| Its excuse for a failed resend (ffb1bf75) | An attachment that replaced metadata has forgotten counts as a reader for the rest of the run. That is still stricter than at 1102b08e. | End it with its fence or its node. | Open |
+| `RestoredMembersTakeItsResentWrite`, `SalvageKeepsTheContentBelowAFencedWrite`, `ReturnedMirrorDisprovesACorruptWriteAfterARestartOfItsHolder` | These former expected failures exclude only their old symptom. The first passes on a read error, and the others on wrong data. | The block's content. | Open |
+| `DeletionUndoesNoUndeleteAfterManyRenames`, `test_io_after_a_crash_without_a_manager_ends_within_its_timeout` | Likewise: any error, or any reply, passes. | The volume exists; the reply is `EIO`. | Open |
+| `test_io_of_devices_times_out_after_a_crash_until_a_manager_returns` | It has no bound on the time of the error. | Both bounds. | Open |
+| `CopyFromAMirrorWaitsForSpaceAndFreesNoKeptBlock` | In its successors the copy always fits, so no test has a full file system refuse one. | The former test, with the reserve used up. | Open |
+| `RecordsBeyondAZeroedHeaderNeverReturn` | For format 4 it ends at the new refusal, so its property is untested there. | The rest, on an image that still opens. | Open |
+| `KnownIssueOfSlowWrites` | Any error counts. | `kTimeout` | Open |
+| `KnownIssueOfFullHolders` | It expects an internal request, and its read succeeds. | The failed read, or the differing copies. | Open |
+
+## As strict
+
+| Change | Finding |
+|---|---|
+| The rest of 80d5378d | The excuse of a corrupted block has one interval for each fault of that block, a statement marks only the groups whose wait it ends, and the check of L9 needs its lock. |
+| `WriteTornAfterJoinTest` (ccf63223) | It has the former assertions for 100 seeds instead of one, and a second test for the other order. |
+| The other changes of 74ba8605, and 5b13f688 | Each only adds an assertion outside the expected failure. |
+| `test_devices_survive_a_crash_during_a_manager_outage` with `--io-timeout=never` | The former test required IO to outlast its timeout, against G5. Its assertions and outage are unchanged, and a second test has the default. |
+| The lintian override for `postinst` | `deb-systemd-invoke` starts no static unit. The script starts only that unit, and only beside a running daemon. The override also hides any later call in that script. |
+| `test_restored_members_without_the_former_replica_that_has_the_write`, `test_content_before_a_fenced_half_write_needs_no_acceptance` | They required old data and a lost block, and now require the acknowledged content. |
+| `MapRepairNeedsTheProofOfAnInterval` | The same two waits, and the first now precedes the repair. |
+| The set-ups of `RollbackKeepsAWriteThatTheTornOneSuperseded`, `HigherTornVersionProvesNothingAboutALowerOne` and `FullFileSystemRejoinTest` | The added writes restore their preconditions: a torn last commit, and a refused overwrite. |
+| `test_full_drive_reads.py` | A current node no longer causes the fault, so each test also runs with a node of 1.1.0. Half of the simulator's seeds have such nodes too. |
+| `test_large_reads_just_after_a_backlog_share_one_timeout`, `test_writes_on_nearly_full_drives_succeed_or_get_no_space` | Both moved to simulated time with their limits. The first is now strict, and the second also needs both results. Neither runs on real processes any more. |
+| `test_completed_write_can_be_repeated_after_an_upgrade_and_a_crash` | Its imitation of `nbd-client -nonetlink` now keeps the socket open, as that program's source does. |
+| `test_write_of_an_exited_program_with_piped_input_can_be_repeated`, `test_unread_write_can_be_repeated_only_after_the_exit_of_a_known_client` | A success became `EIO` for a libnbd program with both pipes, or with an unread reply. That is the recorded cost of two fixes, and both results are asserted. |
+| The HTTP tests with `Command-Sequence` | The header is a new requirement with its own test. |
+| The expected failures of slow etcd, an `nbd-device` resize, an NVMe disconnect, a partition scan, a full XFS and an upgrade on a full drive | They were not strict, and now are. Each forces its trigger, and no limit is wider. |
+| `test_paused_target_stops_writing_after_a_confirmed_move` | It first waits for the writes of the other target. The comparison is unchanged. |
+| `HiddenPauseMeterTest` | It asserted a guess, and now the exact pause for three jumps of the clock. |
+| Other former expected failures | Their assertions are unchanged, outside the expectation. |
