@@ -9,9 +9,9 @@ its target. The copy to that drive found the second block. The manager then dele
 been searched only for the blocks that were known.
 
 **Fix.** The manager keeps the number of unreadable blocks at that time, and the replica returns if more are reported. That number only rises, so the exchanges end.
-A block that is found while another is overwritten leaves the number equal, and is still missed.
+A block that is found while another is overwritten leaves the number equal, which [a later fix](displaced-replica-missed-an-exchanged-block.md) covers.
 
 **Cost.** One more exchange for each such rise.
 
-**Test.** `FormerReplicaTest.DisplacedOneReturnsIfTheCopyToItsSuccessorFindsMoreDamage`, which failed before the fix. The seed's run had already changed with an earlier
+**Test.** `DisplacedReplicaTest.ReturnsIfTheCopyToItsSuccessorFindsMoreDamage`, which failed before the fix. The seed's run had already changed with an earlier
 commit, so it confirms nothing.

@@ -22,13 +22,6 @@ std::vector<const pb::UnreadableBlocks*> list_member_reports(const Group& group)
   return reports;
 }
 
-uint32_t count_unreadable_blocks(const Group& group) {
-  uint32_t block_count = 0;
-  for (const pb::UnreadableBlocks* report : list_member_reports(group))
-    block_count = std::max(block_count, report->block_count());
-  return block_count;
-}
-
 // A copy transfers the previous content of a torn block, but not the bytes of another damaged one.
 bool lists_damaged_data(const pb::UnreadableBlocks* report) {
   return report->block_count() == 0 || report->block_count() > report->torn_block_count();
@@ -75,8 +68,7 @@ std::map<GroupId, const pb::UnreadableBlocks*> list_unreadable_blocks(const Clus
 }
 
 bool may_hold_unreadable_blocks(const Group& group, const ReplicaAssignment& assignment) {
-  return !(group.is_eligible(assignment) && assignment.is_running()) &&
-         (!assignment.is_superfluous || count_unreadable_blocks(group) > assignment.searched_block_count) &&
+  return !(group.is_eligible(assignment) && assignment.is_running()) && !assignment.is_superfluous &&
          (has_unreadable_blocks(group) || may_hold_lost_versions(group, assignment)) &&
          is_rule_enabled(ProtocolRule::kR8FormerReplicas);
 }
@@ -137,6 +129,19 @@ bool has_move_found_damage(const Group& group) {
          });
 }
 
+void record_unreadable_blocks(Group& group) {
+  if (std::ranges::none_of(group.assignments, &ReplicaAssignment::has_displaced_member))
+    return group.unreadable_set_hashes.clear();
+  for (const pb::UnreadableBlocks* report : list_member_reports(group)) {
+    // An earlier release reports only the count.
+    if (!group.is_eligible(*group.find_assignment(report->drive_uuid())) ||
+        !group.unreadable_set_hashes.insert(report->block_set_hash() + report->block_count()).second)
+      continue;
+    for (ReplicaAssignment& assignment : group.assignments)
+      assignment.is_superfluous &= !assignment.was_displaced;
+  }
+}
+
 void update_superfluous_flag(const Group& group, ReplicaAssignment& assignment, const pb::GroupRecord& next,
                              TimePoint now) {
   const Drive& drive = *assignment.drive;
@@ -155,11 +160,10 @@ void update_superfluous_flag(const Group& group, ReplicaAssignment& assignment, 
     const auto is_excluding = [&](const pb::Replica& replica) {
       return excludes_drive(*group.find_assignment(replica.drive_uuid()));
     };
-    // A displaced member returns once, and again whenever the copy to its successor has found more damage.
+    // Only a member that has displaced another counts as searched, so that the two do not alternate.
     assignment.is_superfluous =
         is_surplus || (assignment.has_displaced_member && std::ranges::any_of(next.replicas(), is_excluding));
-    assignment.searched_block_count =
-        is_surplus ? UINT32_MAX : std::max(assignment.searched_block_count, count_unreadable_blocks(group));
+    assignment.was_displaced = !is_surplus;
   }
 }
 

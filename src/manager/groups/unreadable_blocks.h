@@ -35,6 +35,10 @@ bool holds_last_damaged_copy(const Group& group, const Drive& drive);
 uint32_t count_dataless_blocks(const Group& group, const Drive& drive);
 // Whether a running move has found such blocks. Its destination then leaves instead of its source.
 bool has_move_found_damage(const Group& group);
+// A copy skips equal versions, so a displaced replica was searched only for the blocks that were listed
+// then. It returns for each set of blocks that no complete member has reported before, which ends the
+// exchanges once the damage stops. Call before a plan or a deletion.
+void record_unreadable_blocks(Group& group);
 // Call for each assignment before `next` becomes active.
 void update_superfluous_flag(const Group& group, ReplicaAssignment& assignment, const pb::GroupRecord& next,
                              TimePoint now);

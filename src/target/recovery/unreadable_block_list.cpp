@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "base/random.h"
 #include "client/io/io_context.h"
 #include "protocol/lost_range_list.h"
 #include "target/recovery/replica_context.h"
@@ -11,6 +12,14 @@ namespace twinblock {
 namespace {
 
 constexpr uint32_t kMaxReportedBlockCount = 16;
+
+uint64_t hash_block(const BlockRange& block, Version version) {
+  uint64_t hash = 0;
+  for (const uint64_t value : {to_integer(block.segment.layer_id), uint64_t{block.segment.index},
+                               uint64_t{block.first_block}, version.major, version.minor})
+    hash = Random(hash + value)();
+  return hash;
+}
 
 }  // namespace
 
@@ -93,6 +102,7 @@ pb::UnreadableBlocks UnreadableBlockList::make_report(const VolumeCatalog& volum
     if (listed_volume_ids.insert(volume_id).second || report.block_count() < kMaxReportedBlockCount)
       ranges.add_blocks(block, *layout, volumes.get_size_bytes(volume_id) / kBlockSize);
     report.set_block_count(report.block_count() + 1);
+    report.set_block_set_hash(report.block_set_hash() + hash_block(block, entry.run.version));
     if (entry.run.has_flag(kRunTorn)) {
       report.set_torn_block_count(report.torn_block_count() + 1);
     } else if (!store.has_damaged_data(block.segment, entry.run)) {

@@ -96,18 +96,25 @@ TEST_F(FormerReplicaTest, DisplacesAMemberOnItsOwnTarget) {
   EXPECT_EQ(first->count_replicas(), 1);
 }
 
-TEST_F(FormerReplicaTest, DisplacedOneReturnsIfTheCopyToItsSuccessorFindsMoreDamage) {
-  add_drive_to_first_target();
-  report_unreadable_block();
-  first->crash();
-  first->drives[0].health = pb::DRIVE_HEALTH_HUNG;
-  first->start();
-  set_copies_completing(true);
-  simulation.run_for(60s);
-  first->drives[0].health = pb::DRIVE_HEALTH_OK;
-  set_copies_completing(false);
-  simulation.run_for(120s);
-  const auto complete_next_copy = [&] {
+class DisplacedReplicaTest : public FormerReplicaTest {
+ protected:
+  // The first drive of `first` rejoins, repairs nothing, and is displaced by the second.
+  DisplacedReplicaTest() {
+    add_drive_to_first_target();
+    report_unreadable_block();
+    first->crash();
+    first->drives[0].health = pb::DRIVE_HEALTH_HUNG;
+    first->start();
+    set_copies_completing(true);
+    simulation.run_for(60s);
+    first->drives[0].health = pb::DRIVE_HEALTH_OK;
+    set_copies_completing(false);
+    simulation.run_for(120s);
+    EXPECT_EQ(complete_next_copy(), "new-drive");
+  }
+
+  // Returns the drive of `first` that is a member afterwards.
+  std::string complete_next_copy() {
     pb::ShardHeartbeat heartbeat;
     pb::CopyComplete& completion = *heartbeat.add_completed_copies();
     completion.set_group_id(get_group().group_id());
@@ -115,14 +122,33 @@ TEST_F(FormerReplicaTest, DisplacedOneReturnsIfTheCopyToItsSuccessorFindsMoreDam
     first->send_heartbeat(heartbeat);
     simulation.run_for(5s);
     return get_group().replicas(1).drive_uuid();
-  };
-  ASSERT_EQ(complete_next_copy(), "new-drive");
+  }
+
+  void expect_return_and_end_of_exchanges() {
+    EXPECT_EQ(complete_next_copy(), first->drives[0].uuid);
+    set_copies_completing(true);
+    simulation.run_for(60s);
+    EXPECT_EQ(first->count_replicas(), 1);
+  }
+};
+
+TEST_F(DisplacedReplicaTest, ReturnsIfTheCopyToItsSuccessorFindsMoreDamage) {
   second->unreadable_blocks[0].set_block_count(2);
   simulation.run_for(1s);
-  EXPECT_EQ(complete_next_copy(), first->drives[0].uuid);
-  set_copies_completing(true);
-  simulation.run_for(60s);
-  EXPECT_EQ(first->count_replicas(), 1);
+  expect_return_and_end_of_exchanges();
+}
+
+TEST_F(DisplacedReplicaTest, ReturnsIfOneBlockIsFoundDamagedWhileAnotherIsOverwritten) {
+  second->unreadable_blocks[0].set_block_set_hash(2);
+  simulation.run_for(1s);
+  expect_return_and_end_of_exchanges();
+}
+
+TEST_F(DisplacedReplicaTest, ReturnsIfItsSuccessorReportsAnotherBlockBeforeTheSourceDoes) {
+  pb::UnreadableBlocks& report = first->unreadable_blocks.emplace_back(second->unreadable_blocks[0]);
+  report.set_drive_uuid("new-drive");
+  report.set_block_set_hash(2);
+  expect_return_and_end_of_exchanges();
 }
 
 TEST_F(FormerReplicaTest, PlannedStopDefersNoCopyOnceTheTargetReturnsWithoutTheDrive) {

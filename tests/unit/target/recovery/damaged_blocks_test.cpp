@@ -126,6 +126,24 @@ TEST_F(DamagedBlocksTest, BlockTornOnAllReplicasIsListedUntilAnOperatorAcceptsIt
   EXPECT_TRUE(get_reports(0).empty());
 }
 
+TEST_F(DamagedBlocksTest, MirrorsReportOneHashThatDependsOnTheBlocks) {
+  std::set<uint64_t> hashes;
+  for (const uint32_t block : {200, 201}) {
+    const char fill = static_cast<char>('p' + block % 2);
+    write({0, 1}, make_write(block, take_version(), fill));
+    write({0, 1}, make_write(block - 1, take_version(), 'n'));
+    for (const int index : {0, 1}) corrupt_blocks(index, fill);
+    read_blocks(0, {block});
+    read_blocks(1, {block});
+    simulation.run_for(3s);
+    ASSERT_TRUE(get_reports(0).size() == 1 && get_reports(1).size() == 1);
+    ASSERT_EQ(get_reports(0)[0].block_count(), 1);
+    EXPECT_EQ(get_reports(0)[0].block_set_hash(), get_reports(1)[0].block_set_hash());
+    hashes.insert(get_reports(0)[0].block_set_hash());
+  }
+  EXPECT_EQ(hashes.size(), 2);
+}
+
 TEST_F(DamagedBlocksTest, WriteReplacesATornBlock) {
   tear_on_both_mirrors();
   write_unsettled({0, 1}, 1, 'n');
