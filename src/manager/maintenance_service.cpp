@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <ranges>
+
 #include "base/checksum.h"
 #include "base/quoted_text.h"
 #include "base/simulation_hooks.h"
@@ -82,6 +84,31 @@ Status check_last_copies(const DriveList& drives) {
     }
   }
   return {};
+}
+
+// A write needs two targets (G1). A cluster of two could never stop one, and a restart is short. The request
+// of a target itself precedes an exit that no refusal prevents.
+Status check_remaining_targets(const ClusterState& state, const pb::ChangeTarget& request,
+                               const DriveList& drives) {
+  const auto is_running = [](const Drive* drive) {
+    return drive->is_reachable() && !drive->stored->is_stopping();
+  };
+  if (state.targets.size() <= 2 || state.volumes.empty() || request.is_restart() ||
+      request.incarnation() != 0 || std::ranges::none_of(drives, is_running))
+    return {};
+  int remaining_count = 0;
+  std::vector<std::string_view> absent_names;
+  for (const auto& [name, target] : state.targets) {
+    auto running_drives = target.drives | std::views::values | std::views::filter(is_running);
+    if (running_drives.empty()) absent_names.push_back(name);
+    remaining_count += std::ranges::any_of(
+        running_drives, [&](const Drive* drive) { return std::ranges::count(drives, drive) == 0; });
+  }
+  if (remaining_count >= 2) return {};
+  return make_error(ErrorCode::kBusy, "writes need 2 targets, and only {} would remain; {}", remaining_count,
+                    absent_names.empty()
+                        ? "stop fewer targets"
+                        : fmt::format("bring back {} first", fmt::join(absent_names, " or ")));
 }
 
 // Whether the groups of the drive serve without it.
@@ -241,6 +268,8 @@ Task<Result<std::string>> MaintenanceService::prepare_stop(pb::ChangeTarget requ
     if (!drives.is_ok()) co_return drives.get_status();
     // Another failure can make this target the last copy while its epochs change.
     Status status = check_last_copies(*drives);
+    if (status.is_ok() && is_first_pass)
+      TWINBLOCK_CO_RETURN_IF_ERROR(check_remaining_targets(state_, request, *drives));
     if (status.is_ok() && state_.environment.get_time() >= deadline) {
       status = make_error(ErrorCode::kTimeout, "the groups of target {} did not move in time",
                           request.target_name());

@@ -8,7 +8,7 @@ from drive_support import find_offset, flip_bit, get_map_page_offset, read_block
 from frontend_support import connect_nbd
 from harness.known_issue import expect_defect, known_issue
 from harness.machine import wait_until
-from maintenance_support import start_targets, wait_for_problem
+from maintenance_support import start_targets, terminate_targets, wait_for_problem
 from map_damage_support import (
     LAST_BLOCK,
     VOLUME_BYTES,
@@ -141,9 +141,11 @@ def lose_pages_with_different_ranges(start_cluster, is_merged, has_successor=Fal
     if not is_merged:
         cluster.start()
         cluster.wait_until_healthy()
-        if not has_successor:
+        if has_successor:
+            cluster.run("target", "stop", "target-3")
+        else:
             cluster.run("target", "stop", "target-1")
-        cluster.run("target", "stop", "target-3")
+            terminate_targets(cluster, "target-3")  # `target stop` would not leave only one target.
     flip_bits(offsets["target-2"] + offsets["target-3"])
     if is_merged:
         cluster.start()

@@ -59,6 +59,46 @@ TEST_F(PreparedStopTest, StopBesideTwoDeadTargetsLeavesAMajority) {
   EXPECT_EQ(run_admin("delete_volume { name: 'w' }").get_code(), ErrorCode::kUnavailable);
 }
 
+class StopBesideADeadTargetTest : public MirrorFixture {
+ protected:
+  StopBesideADeadTargetTest() {
+    start(3);
+    first->crash();
+    simulation.run_for(1s);
+    EXPECT_TRUE(complete_copies());
+  }
+
+  Status prepare_stop(const std::string& extra_fields = "") {
+    return run_admin(
+               fmt::format("change_target {{ target_name: '{}' action: TARGET_ACTION_PREPARE_STOP {} }}",
+                           second->name, extra_fields))
+        .get_status();
+  }
+};
+
+TEST_F(StopBesideADeadTargetTest, IsRefusedWhileOnlyOneTargetWouldRemain) {
+  const uint32_t epoch = get_group().epoch();
+  const Status status = prepare_stop();
+  EXPECT_EQ(status.get_code(), ErrorCode::kBusy);
+  EXPECT_THAT(std::string(status.get_message()), testing::HasSubstr("bring back " + first->name));
+  simulation.run_for(5s);
+  EXPECT_EQ(get_group().epoch(), epoch);
+  first->start();
+  simulation.run_for(60s);
+  EXPECT_OK(prepare_stop());
+  EXPECT_EQ(get_group().replicas_size(), 2);
+}
+
+TEST_F(StopBesideADeadTargetTest, RestartIsAccepted) { EXPECT_OK(prepare_stop("is_restart: true")); }
+
+// The process exits whatever the reply is.
+TEST_F(StopBesideADeadTargetTest, RequestOfTheTargetItselfIsAccepted) {
+  const auto statuses = get_status().targets();
+  const uint64_t incarnation =
+      std::ranges::find(statuses, second->name, &pb::TargetStatus::id)->incarnation();
+  EXPECT_OK(prepare_stop(fmt::format("incarnation: {}", incarnation)));
+}
+
 TEST_F(PreparedStopTest, ClusterStopSealsTheTargetsThatReturnFromAPartition) {
   start(5);
   for (StubTarget& target : targets) {
