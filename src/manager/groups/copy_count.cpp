@@ -1,10 +1,20 @@
 #include "manager/groups/copy_count.h"
 
 #include "base/size.h"
+#include "manager/groups/lost_blocks.h"
 #include "manager/groups/omitted_data.h"
 #include "manager/groups/unreadable_blocks.h"
 
 namespace twinblock::manager {
+namespace {
+
+// R12: a full mirror may lack the versions that another replica has preserved of a lost block.
+bool may_have_unique_data(const Group& group) {
+  return has_unreadable_blocks(group) || has_omitted_data(group) ||
+         (!group.volumes.empty() && has_lost_blocks(group));
+}
+
+}  // namespace
 
 uint32_t get_requested_copy_count(const Group& group) {
   uint32_t copy_count = 0;
@@ -20,7 +30,7 @@ std::optional<uint32_t> find_new_copy_count(const Group& group) {
   const uint32_t active_count = group.get_active().copy_count();
   if (copy_count == 0 || copy_count == active_count || group.needs_epoch() || !group.acknowledges_writes() ||
       group.stored->move_source != nullptr || group.stored->is_unproven ||
-      (copy_count < active_count && (has_unreadable_blocks(group) || has_omitted_data(group))) ||
+      (copy_count < active_count && may_have_unique_data(group)) ||
       std::cmp_less(group.count_running_copies(), std::min(copy_count, active_count)))
     return std::nullopt;
   return copy_count;

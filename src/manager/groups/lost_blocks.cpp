@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "manager/groups/copy_count.h"
+
 namespace twinblock::manager {
 
 namespace {
@@ -53,7 +55,9 @@ bool must_keep_replica(const Group& group, const Drive& drive) {
 void wake_groups_with_retained_data(ClusterState& state, const Drive& drive) {
   for (const pb::UnreadableBlocks& report : drive.report.lost_blocks()) {
     Group* group = state.find_group(report.group_id());
-    if (group != nullptr && may_have_retained_data(report)) state.wake_group(*group);
+    if (group == nullptr) continue;
+    const bool awaits_lower_count = get_requested_copy_count(*group) < group->get_active().copy_count();
+    if (may_have_retained_data(report) || awaits_lower_count) state.wake_group(*group);
   }
 }
 
