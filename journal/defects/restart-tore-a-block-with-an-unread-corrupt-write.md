@@ -27,3 +27,5 @@ and assumed all blocks after a restart.
   ends, and the image is restored. The drives, the metadata and the counters are equal. A record on the holder is restored with it, the group has no other
   member, and a record at the manager would make reads need a manager (G7). The previous content is wrong in the second history, so both get the error.
 - **Over 64 ranges were revealed in one epoch.** A longer list would serve, for a commit per range.
+
+`KnownIssueOfCorruptHalfWrites` shows both.

@@ -14,3 +14,14 @@ from each other. A recovery would take the replicas of one for former replicas o
 **Remainder.** The volume id is still issued again, which `KnownIssueOfMemoryRestores.VolumeIdIsNotIssuedAgain` shows. A recovery refuses two volumes with one id.
 
 **Test.** `MemoryRestoreTest.GroupsWithOneIdHaveDiverged`, which failed without the fix, and `GroupsOfOneTermStartWithDistinctBranches`.
+
+## Designs for the volume id
+
+Neither was built. The set of deleted ids, which every drive stores, is small only because ids are consecutive.
+
+| Design | Obstacle |
+|---|---|
+| A gap before each id, from the clock or the kernel's generator | The set gains a range for each deleted volume, without a bound. The gaps cannot count as deleted, because a lost volume has an id there. |
+| A gap after each new term or reconnection | A manager that returns with its memory has neither, if its peers were saved at the same instant. It would pass the test, which restarts the manager, and leave the case. |
+
+A complete fix needs a second, random identifier in each volume's record and deletion.

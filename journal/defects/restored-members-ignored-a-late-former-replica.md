@@ -33,3 +33,24 @@ A former replica that returns after the wait is too late, and reads return old d
 The merge takes no write that a fence of its volume or a restart of all replicas has followed (R11), because that would undo a fence. If the manager has stored no commit
 since the resend, that case is part of [the restore of all copies](../decisions/indistinguishable-restores.md). A node of an earlier release does not report
 its oldest write, so any answer of it counts. A metadata recovery forgets the list.
+
+## Why the bounded wait has no better form
+
+A model wrote this argument, and no other has reviewed it yet. The members have rebooted without a witness, a listed replica is absent, and a writer's node has not answered.
+
+| History | The resend | The members | The listed replica |
+|---|---|---|---|
+| Harmless | Never happened | Lost power | Never returns |
+| Faulty | Was acknowledged while no manager ran | Were restored to before it | Returns later with the write |
+
+The drives, the metadata and all running processes are equal in both until that replica or that node returns.
+
+| Remedy | Why it does not serve |
+|---|---|
+| A longer wait | The replica can return after any bound. Without a bound, the harmless history needs an operator. |
+| An error for the affected blocks only | Only the absent replica and the absent node know them. To tell the manager the blocks of each write in advance breaks G7. |
+| An earlier record | The resend involves only the node and the members. Their records are absent or restored, and one at the manager breaks G7. |
+| Adopting the write at the return | Reads have returned the old content by then, so it repairs no answer. |
+
+If the write had never reached that replica, the faulty history would be [the restore of all copies](../decisions/indistinguishable-restores.md), with the same old data. The argument depends on
+one premise: the loss of a target and a later power loss need no operator. `confirm_site_reboot` gives up that premise, and removes the case.

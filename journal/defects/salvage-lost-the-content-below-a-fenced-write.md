@@ -38,3 +38,17 @@ fields. The proof needs feature level 4.
 | The holder was not the first replica to leave, has rejoined since, or had unreadable blocks. Or the mirror has restarted, or remembers 256 intervals or more. | The records cover one epoch, and the mirror's is in memory. | Yes, for more records. |
 
 These fail reads, and return no wrong data. Nothing was built for them.
+
+## Designs for a fenced discard
+
+These were examined by reading the store, and none was built. The version list can have the data P below a discard W and lack an acknowledged discard between them, because
+an overlap of two discards over several blocks is not listed. A return to P would then be a wrong answer.
+
+| Design | Obstacle |
+|---|---|
+| Return only from discards of one block, which list everything | A later write can split a longer discard into runs of one block. |
+| List the replaced zeros for each block | The list then grows with the size of a discard, also for blocks without data, and its space is bounded. |
+| Record the overlap among the superseded writes | It must be durable before the discard is, which puts a read and a commit before each discard. |
+| Mark an unsettled discard whose range had no zeros in the overlays and no listed version | It seems sound. It changes the checkpoint, and the mark must come out equal in every replay. It covers only blocks with data. |
+
+The last is the one to try. `KnownIssueOfFencedWrites` shows the discard, the repair of another block, and the collapsed list.

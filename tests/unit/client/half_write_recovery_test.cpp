@@ -71,7 +71,8 @@ class HalfWriteTest : public EvictionFixture {
     return run_admin(request);
   }
 
-  void serve_half_write_alone() {
+  // `other_data` is half-written too, at the start of the volume.
+  void serve_half_write_alone(ByteSpan other_data = {}) {
     for (Target& target : targets_) {
       if (&target == first_ || &target == second_) continue;
       target.shard.reset();
@@ -82,6 +83,10 @@ class HalfWriteTest : public EvictionFixture {
       run_admin(request);
     }
     start_half_write();
+    if (!other_data.empty()) {
+      start_io(writer_->volume->write(0, other_data));
+      simulation_.run_for(50ms);
+    }
     writer_->process.pause();
     second_->shard.reset();
     fabric_.heal();
@@ -244,11 +249,33 @@ TEST_F(KnownIssueOfLateFormerReplicas, RestoredMembersServeNoOldDataAfterTheirWa
 TEST_F(HalfWriteTest, ReturnedMirrorDisprovesACorruptWriteAfterARestartOfItsHolder) {
   serve_half_write_alone();
   restart_holder_and_corrupt_write();
-  read_block();
-  const bool is_torn =
-      statuses_.back()->get_code() == ErrorCode::kDataLoss &&
-      std::ranges::count(get_status().problems(), pb::PROBLEM_CAUSE_TORN_BLOCKS, &pb::Problem::cause) > 0;
-  EXPECT_FALSE(is_torn);
+  EXPECT_TRUE(read_block() == make_bytes(kOldValue));
+}
+
+class KnownIssueOfCorruptHalfWrites : public HalfWriteTest {
+ protected:
+  void expect_needless_tear() {
+    restart_holder_and_corrupt_write();
+    const Bytes content = read_block();
+    const bool is_torn =
+        statuses_.back()->get_code() == ErrorCode::kDataLoss &&
+        std::ranges::count(get_status().problems(), pb::PROBLEM_CAUSE_TORN_BLOCKS, &pb::Problem::cause) > 0;
+    EXPECT_TRUE(is_torn || content == make_bytes(kOldValue));
+    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_torn), "is_torn");
+  }
+};
+
+TEST_F(KnownIssueOfCorruptHalfWrites, ReturnedMirrorDisprovesOneAfterARebootOfItsHolder) {
+  serve_half_write_alone();
+  first_->commit_counters = nullptr;
+  expect_needless_tear();
+}
+
+TEST_F(KnownIssueOfCorruptHalfWrites, ReturnedMirrorDisprovesOneAfterReadsOfManyOthers) {
+  const Bytes other_data = make_bytes(0x55, 65 * kBlockSize);
+  serve_half_write_alone(other_data);
+  ASSERT_TRUE(read_bytes(attach(pb::ATTACHMENT_MODE_READ_ONLY), 0, other_data.size()) == other_data);
+  expect_needless_tear();
 }
 
 TEST_F(HalfWriteTest, CorruptWriteThatWasReadBeforeARestartOfItsHolderIsTorn) {

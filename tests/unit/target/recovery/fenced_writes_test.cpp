@@ -1,4 +1,6 @@
 // R11: a salvage uses the content below a fenced write only if no reply can have depended on that write.
+#include <gtest/gtest-spi.h>
+
 #include "unit/target/recovery/recovery_fixture.h"
 
 namespace twinblock::test {
@@ -97,6 +99,41 @@ TEST_F(FencedWriteTest, SupersededWriteIsForgottenOnceItsBlockIsSettled) {
   write({0}, make_write(0, take_version(), 'g', 2), false);
   fence_writers();
   EXPECT_THAT(salvage_blocks(), ElementsAre("b", "b"));
+}
+
+class KnownIssueOfFencedWrites : public FencedWriteTest {
+ protected:
+  // No reply has depended on a version of block 1 above its content 'a'.
+  void expect_needless_loss() {
+    fence_writers();
+    const std::string state = salvage_blocks()[1];
+    EXPECT_THAT(state, testing::AnyOf("a", "lost"));
+    EXPECT_NONFATAL_FAILURE(EXPECT_NE(state, "lost"), "lost");
+  }
+};
+
+TEST_F(KnownIssueOfFencedWrites, SalvageKeepsTheContentBelowADiscard) {
+  write({0, 1}, make_write(0, take_version(), 'a', 2));
+  simulation.run_for(2s);
+  write({0}, make_write(0, take_version(), 0, 2), false);
+  expect_needless_loss();
+}
+
+TEST_F(KnownIssueOfFencedWrites, SalvageKeepsTheContentAfterARepairOfAnotherBlock) {
+  RawRequest repair = make_write(5, take_version(), 'r');
+  write({0}, repair, false);
+  repair.header.opcode = Opcode::kRepairWrite;
+  ASSERT_EQ(call(1, repair).header.code, ErrorCode::kOk);
+  expect_needless_loss();
+}
+
+TEST_F(KnownIssueOfFencedWrites, SalvageKeepsTheContentAfterManySupersededWritesOfOtherBlocks) {
+  for (uint32_t block = 100; block < 165; ++block) {
+    const Version superseded_version = take_version();
+    write({0, 1}, make_write(block, take_version(), 'b'), false);
+    write({0, 1}, make_write(block, superseded_version, 'u'), false);
+  }
+  expect_needless_loss();
 }
 
 }  // namespace
