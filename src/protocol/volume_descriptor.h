@@ -1,11 +1,16 @@
 #pragma once
 
+#include <algorithm>
 #include <utility>
 
 #include "base/checksum.h"
 #include "protocol/target_control.pb.h"
 
 namespace twinblock {
+
+// Drives do not store every id and version that was issued. Each metadata recovery therefore moves all 64-bit
+// counters to a later multiple of 2^40, and the 32-bit ones ahead by a margin.
+constexpr int kGenerationShift = 40;
 
 // Covers the part of `state` that drives store: the volume record and the reservation.
 inline uint32_t compute_descriptor_checksum(const pb::VolumeState& state) {
@@ -26,10 +31,13 @@ inline uint32_t compute_content_checksum(const pb::VolumeState& state) {
 // that of its last change, but a metadata recovery raises the state version of outdated content too.
 inline uint64_t get_content_version(const pb::VolumeState& state) {
   const pb::VolumeRecord& record = state.volume();
-  const bool has_unversioned_change =
-      record.has_content_checksum() && record.content_checksum() != compute_content_checksum(state);
-  return record.content_version() == 0 || has_unversioned_change ? state.state_version()
-                                                                 : record.content_version();
+  if (record.content_version() == 0) return state.state_version();
+  if (!record.has_content_checksum()) return record.content_version();
+  if (record.content_checksum() != compute_content_checksum(state)) return state.state_version();
+  // An earlier release may have changed the content and changed it back.
+  const bool is_recovered =
+      state.state_version() >> kGenerationShift != record.content_version() >> kGenerationShift;
+  return is_recovered ? record.content_version() : std::max(record.content_version(), state.state_version());
 }
 
 inline bool has_newer_content(const pb::VolumeState& state, const pb::VolumeState& other) {

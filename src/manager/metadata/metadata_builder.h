@@ -9,12 +9,9 @@
 #include "base/random.h"
 #include "io/metadata_store.h"
 #include "manager/metadata/diverged_groups.h"
+#include "protocol/volume_descriptor.h"
 
 namespace twinblock::manager {
-
-// Drives do not store every id and version that was issued. Each recovery therefore moves all 64-bit counters
-// to a later multiple of 2^40, and the 32-bit ones ahead by a margin.
-constexpr int kGenerationShift = 40;
 
 // The volume ids that each node reports.
 using AttachedVolumes = std::map<SessionId, std::vector<uint64_t>>;

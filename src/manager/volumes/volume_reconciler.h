@@ -39,7 +39,8 @@ class VolumeReconciler {
   // Waits until all groups have had an epoch and the running replicas have confirmed the current state.
   Task<Status> wait_for_distribution(std::shared_ptr<Volume> volume, TimePoint deadline);
   // As the previous two, and then until all replicas of one group have stored the state. A metadata recovery
-  // that lacks it then cannot prove that group (M5).
+  // that lacks it then cannot prove that group (M5). If a group is down, a majority of the targets stores it
+  // too.
   Task<Status> wait_for_stored_fence(std::shared_ptr<Volume> volume, TimePoint deadline);
   Task<Status> wait_until_stored(std::shared_ptr<Volume> volume, TimePoint deadline);
 

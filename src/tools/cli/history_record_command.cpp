@@ -5,8 +5,8 @@
 
 #include "config/cluster_config.h"
 #include "io/task_scope.h"
-#include "manager/metadata/metadata_builder.h"
 #include "protocol/manager_connection.h"
+#include "protocol/volume_descriptor.h"
 #include "server/process/process_support.h"
 #include "server/transport/cluster_transport.h"
 #include "tools/cli/command.h"
@@ -194,7 +194,7 @@ class RecordingRun {
     VolumeInspection& inspection = inspections_.at(volume_name);
     if (attachment.get_volume_state().volume().volume_id() != inspection.volume_id)
       co_return make_error(ErrorCode::kAlreadyExists, "another volume has taken the name {}", volume_name);
-    const auto get_generation = [](AttachmentId id) { return to_integer(id) >> manager::kGenerationShift; };
+    const auto get_generation = [](AttachmentId id) { return to_integer(id) >> kGenerationShift; };
     if (get_generation(attachment.get_id()) == get_generation(inspection.attachment_id)) co_return Status();
     TWINBLOCK_CO_RETURN_IF_ERROR(
         co_await check_data_blocks(attachment, options_.overwrites_unreadable_blocks));

@@ -7,28 +7,6 @@
 namespace twinblock::manager {
 namespace {
 
-using KnownIssueOfLostMetadata = RecoveryFixture;
-
-TEST_F(KnownIssueOfLostMetadata, ForcedRecoveryKeepsAnAcknowledgedSetting) {
-  options.groups_per_volume = 2;
-  start_cluster(5);
-  create_volume("v");
-  const pb::AdminReply volume = show_volume("v");
-  std::array<std::vector<StubTarget*>, 2> group_targets;
-  for (int index = 0; index < 2; ++index) {
-    for (const pb::Replica& replica : volume.groups(index).replicas())
-      group_targets[index].push_back(&get_target(replica.target_name()));
-  }
-  for (StubTarget* target : group_targets[1]) target->crash();
-  simulation.run_for(2s);
-  expect_admin("update_volume { name: 'v' is_protected: true }");
-  crash_manager(0);
-  for (StubTarget* target : group_targets[1]) target->start();
-  EXPECT_THAT(force_recovery(group_targets[0]), testing::HasSubstr("may be outdated: v"));
-  const bool is_protected = show_volume("v").volume().volume().is_protected();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_protected) << "the setting is lost", "the setting is lost");
-}
-
 class MemoryRestoreTest : public RecoveryFixture {
  protected:
   // Creates a volume, returns all machines to the state before that without a reboot, and creates another.

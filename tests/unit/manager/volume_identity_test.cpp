@@ -1,4 +1,6 @@
 // A volume keeps its identity and its last settings through renames, retentions and metadata recoveries.
+#include <gtest/gtest-spi.h>
+
 #include "manager/metadata.pb.h"
 #include "manager/metadata/metadata_builder.h"
 #include "protocol/volume_descriptor.h"
@@ -41,6 +43,11 @@ class VolumeIdentityTest : public RecoveryFixture {
     const std::string message = expect_admin("recover_metadata {}").message();
     EXPECT_TRUE(wait_for_health("ok"));
     return message;
+  }
+  // A leader of an earlier release lists no descriptors.
+  void force_recovery_without_last_change(const std::vector<StubTarget*>& absent_targets) {
+    for (StubTarget& target : targets) target.target_list.clear_volume_descriptors();
+    force_recovery(absent_targets);
   }
   // A spare target that is down keeps the cluster at feature level 3.
   void start_during_upgrade() {
@@ -210,7 +217,7 @@ TEST_F(VolumeIdentityTest, CompleteRecoveryAfterAForcedOneKeepsTheUndelete) {
   expect_admin("undelete_volume { name: 'v' }");
   crash_manager(0);
   for (StubTarget* target : outdated_targets) target->start();
-  force_recovery(current_targets);
+  force_recovery_without_last_change(current_targets);
   EXPECT_THAT(list_volume_ids(true), ElementsAre(Pair("v", 1)));
   start_targets(current_targets);
   expect_admin("recover_metadata {}");
@@ -317,6 +324,31 @@ TEST_F(VolumeIdentityTest, ChangeOfAnEarlierLeaderOutranksARecordThatARecoveryMi
   EXPECT_TRUE(has_newer_content(changed, missed));
 }
 
+class EarlierLeaderTest : public VolumeIdentityTest {
+ protected:
+  // An earlier release changes a setting and changes it back, after `generation` recoveries.
+  bool is_restored_setting_newer(uint64_t generation) {
+    start_during_upgrade();
+    create_volume("v");
+    pb::VolumeState restored = show_volume("v").volume();
+    pb::VolumeState changed = restored;
+    changed.mutable_volume()->set_is_protected(true);
+    changed.set_state_version((generation << kGenerationShift) + changed.state_version() + 1);
+    restored.set_state_version(changed.state_version() + 1);
+    EXPECT_NE(has_newer_content(restored, changed), has_newer_content(changed, restored));
+    return has_newer_content(restored, changed);
+  }
+};
+
+TEST_F(EarlierLeaderTest, RestoredSettingOutranksTheOneBetween) { EXPECT_TRUE(is_restored_setting_newer(0)); }
+
+using KnownIssueOfEarlierLeaders = EarlierLeaderTest;
+
+TEST_F(KnownIssueOfEarlierLeaders, RestoredSettingOfARecoveredVolumeOutranksTheOneBetween) {
+  const bool is_kept = is_restored_setting_newer(1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_kept), "is_kept");
+}
+
 TEST_F(VolumeIdentityTest, RecordOfAForcedRecoveryIsUnconfirmed) {
   options.groups_per_volume = 2;
   start_cluster(5);
@@ -327,7 +359,8 @@ TEST_F(VolumeIdentityTest, RecordOfAForcedRecoveryIsUnconfirmed) {
   expect_admin("update_volume { name: 'v' is_protected: true }");
   crash_manager(0);
   for (StubTarget* target : outdated_targets) target->start();
-  force_recovery(current_targets);
+  force_recovery_without_last_change(current_targets);
+  ASSERT_FALSE(show_volume("v").volume().volume().is_protected());
   EXPECT_FALSE(is_first_volume_confirmed());
   expect_timeout("update_volume { name: 'v' }");
   start_targets(current_targets);
