@@ -6,6 +6,7 @@ import time
 
 import pytest
 
+from harness.known_issue import expect_defect, known_issue
 from harness.machine import wait_until
 
 FRONTENDS = ["ublk", "nbd-device", "nvme-tcp"]
@@ -42,6 +43,31 @@ def test_io_outlasts_an_outage_and_a_crash_of_the_daemon(cluster, node):
         node.wait_for_writes(device)
         node.run_script(f"[ ! -e {name}.status ]")
     assert not re.search(r"I/O error|WARNING:", node.run_script("dmesg"))
+
+
+@known_issue(
+    "a reconnect of Linux waits for its resends only for nvme_core.io_timeout, and uses up their retries"
+)
+def test_nvme_write_outlasts_an_outage_that_continues_after_a_reconnect(cluster, node):
+    # The module's timeout is 30 s by default, with which the write fails after 165 s.
+    node.run_script("echo 2 >/sys/module/nvme_core/parameters/io_timeout")
+    command = (
+        f"twinblock attach {cluster.create_volume('volume')} --frontend nvme-tcp --io-timeout never --json"
+    )
+    device = node.connect_nvme(json.loads(node.run_script(command)))
+    node.run_script(f"echo 86400000 >/sys/block/$(basename {device})/queue/io_timeout")
+    target_ids = cluster.list_process_ids("target")
+    cluster.pause(*target_ids)
+    node.start_job("writer", f"dd if=/dev/urandom of={device} bs=4k count=1 oflag=direct")
+    wait_until(lambda: node.read_block_statistics(device)[1] > 0, "the write")
+    node.signal_daemon("KILL")
+    node.start_daemon()
+    node.run_script("for _ in $(seq 60); do [ -s writer.status ] || sleep 1; done")
+    cluster.resume(*target_ids)
+    status, output = node.wait_for_job("writer")
+    assert status == 0 or "sct 0x3 / sc 0x71" in node.run_script("dmesg"), output
+    with expect_defect():
+        assert status == 0
 
 
 @pytest.mark.parametrize("ending", ["detach", "SIGTERM"])
