@@ -27,8 +27,7 @@ RunContext::RunContext(uint64_t seed, const RunOptions& run_options)
     : options(run_options),
       simulation(seed),
       random(simulation.get_random()()),
-      scenario(draw_scenario(seed, random, options.destroys_data)),
-      has_nodes_without_reservations_(seed % 2 == 1) {
+      scenario(draw_scenario(seed, random, options.destroys_data)) {
   simulation_hooks = this;
   if (options.trace_level != spdlog::level::off) simulation.enable_trace(options.trace_level);
   spdlog::info("seed {}: {}", seed, format_scenario(scenario));
@@ -83,7 +82,7 @@ bool RunContext::has_any_marked_since(std::string_view mark, int64_t start_ns) c
 }
 
 bool RunContext::should_inject_fault(std::string_view fault_point) {
-  if (fault_point == "client_without_reservations") return has_nodes_without_reservations_;
+  if (fault_point == "client_without_reservations") return !scenario.reserves_space;
   if (!are_faults_active) return false;
   auto entry = enabled_fault_points_.find(fault_point);
   if (entry == enabled_fault_points_.end())

@@ -125,8 +125,6 @@ class RunContext final : public SimulationHooks, public history::Recorder {
   void add_fence(const history::FenceEvent& event) override;
 
  private:
-  // As those of releases before 1.3.0, which leave the refused writes of C6 and F8.
-  const bool has_nodes_without_reservations_;
   std::map<std::string, bool, std::less<>> enabled_fault_points_;
   int64_t last_time_ns_ = 0;
   std::map<std::string, std::map<const Process*, int64_t>, std::less<>> last_mark_times_ns_;

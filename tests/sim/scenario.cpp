@@ -32,6 +32,7 @@ void draw_deployment(Random& random, Scenario& scenario) {
   const bool has_all_defaults = draw_boolean(random);
   const auto is_default = [&] { return has_all_defaults || draw_boolean(random); };
   scenario.version = 2;
+  scenario.reserves_space |= has_all_defaults;
   if (is_default()) scenario.groups_per_volume = 0;
   scenario.has_drive_leases = is_default();
   scenario.formats_blank_drives = !is_default();
@@ -56,6 +57,7 @@ Duration draw_duration(Random& random, Duration minimum, Duration maximum) {
 
 Scenario draw_scenario(uint64_t seed, Random& random, bool destroys_data) {
   Scenario scenario;
+  scenario.reserves_space = seed % 2 == 0;
   scenario.manager_count = choose_value(random, {1, 1, 2, 3});
   scenario.target_count = choose_value(random, {2, 3, 3, 3, 4, 4, 5});
   scenario.drives_per_target = choose_value(random, {1, 1, 1, 1, 2});
@@ -125,6 +127,7 @@ std::string format_scenario(const Scenario& scenario) {
       to_seconds(scenario.io_timeout), scenario.fault_count,
       std::array{"no target", "target-1", "any target"}.at(static_cast<size_t>(scenario.damage_scope)));
   if (scenario.has_small_drives) text += "; the drives are too small";
+  if (!scenario.reserves_space) text += "; nodes of an earlier release reserve no space";
   if (scenario.has_drive_leases) text += "; drive leases";
   if (!scenario.drive_release.empty()) text += "; drives of release " + scenario.drive_release;
   for (const VolumeScenario& volume : scenario.volumes) {

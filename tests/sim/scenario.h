@@ -79,6 +79,7 @@ struct Scenario {
   StoreOptions store;
   uint32_t groups_per_volume = 1;  // 0 selects the default.
   bool has_drive_leases = false;
+  bool reserves_space = true;        // C7. Nodes before release 1.3.0 do not.
   bool formats_blank_drives = true;  // Otherwise an operator formats them before their target starts.
   std::string drive_release;         // If set, that release has written the drives, and targets convert them.
   DamageScope damage_scope = DamageScope::kNone;
