@@ -23,6 +23,7 @@ class ConvertedDrives final : public Extension {
         spdlog::info("FAULT {} stops around the conversion of a drive", target.get_name());
         context_.count_event("fault.interrupted_conversion");
         draw_boolean(random_) ? target.crash() : target.lose_power();
+        if (count == 1) check_overwrites(*target.disks.front());
         target.start();
       }
     }
@@ -52,11 +53,21 @@ class ConvertedDrives final : public Extension {
           context_.report_violation("conversion", fmt::format("{} has lost a block that release {} wrote",
                                                               disk->get_path(), scenario_.drive_release));
         }
+        if (index == 0) check_overwrites(*disk);
       }
     }
   }
 
  private:
+  // The blocks belong to no volume, so no client overwrites them. This draws no random number of the run.
+  void check_overwrites(const Disk& disk) {
+    context_.count_event("check.converted_overwrites");
+    Random random(disk.get_change_count() ^ context_.simulation.get_execution_hash());
+    const Status status = check_image_overwrites(disk, damage_.get_working_set(), random);
+    if (!status.is_ok())
+      context_.report_violation("conversion", fmt::format("overwrites of {}: {}", disk.get_path(), status));
+  }
+
   bool wait_for_disk_change(const Disk& disk, uint64_t change_count) {
     const uint64_t expected_count = disk.get_change_count() + change_count;
     return context_.simulation.run_until([&] { return disk.get_change_count() >= expected_count; }, 1s);

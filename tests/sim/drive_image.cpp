@@ -1,5 +1,6 @@
 #include "sim/drive_image.h"
 
+#include "base/checksum.h"
 #include "manager/metadata/history_id.h"
 #include "sim_environment/stored_disk.h"
 #include "store/disk_format.h"
@@ -12,6 +13,8 @@ namespace {
 constexpr uint32_t kMaxVolumeBlockCount = 2048;  // Above that of any simulated volume.
 // See tests/fixtures/drives/write_simulator_images.cpp.
 constexpr SegmentId kImageSegment{GroupId{1'000'000}, 0, {}};
+constexpr uint64_t kFirstOverwriteVersion = 100;  // Above those of the images.
+constexpr uint64_t kMaxOverwriteChangeCount = 2000;
 
 const Disk& get_release_image(const Scenario& scenario) {
   static std::map<std::pair<std::string, uint32_t>, std::shared_ptr<Disk>> images;
@@ -86,6 +89,35 @@ class Inspection {
       data.append(content.data);
     }
     return data;
+  }
+
+  // Overwrites random blocks of `data`, the content of kImageSegment, in it and on the disk. Returns the disk
+  // after a power loss in the last write, whose previous content stays in `data` and new one is in
+  // `last_data`.
+  std::shared_ptr<Disk> overwrite_image_blocks(Random& random, Buffer& data, Buffer& last_data) {
+    const auto store = simulation_.run_task(open_block_store(process_, *drive_, {}));
+    if (!store.is_ok()) return nullptr;
+    std::shared_ptr<Disk> crashed_disk;
+    const uint64_t change_count = disk_->get_change_count() + 1 + random.draw_below(kMaxOverwriteChangeCount);
+    disk_->write_observer = [&] {
+      if (crashed_disk == nullptr && disk_->get_change_count() >= change_count) crashed_disk = disk_->clone();
+    };
+    for (uint64_t version = kFirstOverwriteVersion;; ++version) {
+      const auto index = static_cast<uint32_t>(random.draw_below(data.size() / kBlockSize));
+      const std::vector block(kBlockSize, static_cast<std::byte>(version));
+      const BlockRun run{index, 1, {version, 0}, compute_crc32c(block)};
+      if (!simulation_.run_task((*store)->write(kImageSegment, {&run, 1}, block, WriteClass::kRepair))
+               .is_ok())
+        break;
+      if (crashed_disk != nullptr) {
+        last_data = {};
+        last_data.append(data);
+      }
+      std::ranges::copy(block, (crashed_disk != nullptr ? last_data : data).begin() + index * kBlockSize);
+      if (crashed_disk != nullptr) break;
+    }
+    disk_->write_observer = nullptr;
+    return crashed_disk;
   }
 
   bool has_unreadable_block(GroupId group_id) {
@@ -219,6 +251,29 @@ bool has_image_blocks(const Disk& disk, const Scenario& scenario) {
   TWINBLOCK_CHECK(!expected_data.empty());
   return std::ranges::equal(Inspection(disk, Disk::PowerLoss::kKeepAll).read_segment(kImageSegment),
                             expected_data);
+}
+
+Status check_image_overwrites(const Disk& disk, std::span<const BlockRange> other_blocks, Random& random) {
+  Buffer data = Inspection(disk, Disk::PowerLoss::kKeepAll).read_segment(kImageSegment);
+  if (data.empty()) return {ErrorCode::kDataLoss, "the blocks are unreadable before the overwrites"};
+  Buffer last_data;
+  const std::shared_ptr<Disk> crashed_disk =
+      Inspection(disk, Disk::PowerLoss::kKeepAll).overwrite_image_blocks(random, data, last_data);
+  if (crashed_disk == nullptr || last_data.empty()) return {ErrorCode::kIoError, "an overwrite has failed"};
+  crashed_disk->write_observer = nullptr;
+  crashed_disk->lose_power();
+  const Buffer result = Inspection(*crashed_disk, Disk::PowerLoss::kKeepAll).read_segment(kImageSegment);
+  if (!std::ranges::equal(result, data) && !std::ranges::equal(result, last_data))
+    return {ErrorCode::kDataLoss, "a block has neither its last acknowledged nor its pending content"};
+  if (count_invalid_slots(*crashed_disk) > 0) return {ErrorCode::kDataLoss, "a slot is shared or free"};
+  const DriveImage previous_image = read_drive_image(disk, other_blocks);
+  const DriveImage image = read_drive_image(*crashed_disk, other_blocks);
+  for (const BlockRange& block : other_blocks) {
+    if (previous_image.is_intact(block) &&
+        (!image.is_intact(block) || image.find_version(block) != previous_image.find_version(block)))
+      return {ErrorCode::kDataLoss, "a block of a volume has changed"};
+  }
+  return {};
 }
 
 std::shared_ptr<Disk> copy_disk(const Disk& disk) {

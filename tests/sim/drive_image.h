@@ -49,6 +49,9 @@ std::optional<uint64_t> find_block_data(const Disk& disk, const BlockRange& bloc
 void format_disk(Disk& disk, const DriveIdentity& identity, const Scenario& scenario);
 // Whether `disk` has all blocks of that image. Precondition: it was formatted with one.
 bool has_image_blocks(const Disk& disk, const Scenario& scenario);
+// Overwrites those blocks on a copy of `disk`, until a power loss. No block may be lost, also of
+// `other_blocks`.
+Status check_image_overwrites(const Disk& disk, std::span<const BlockRange> other_blocks, Random& random);
 
 // Unlike Disk::clone(), this draws no random number from `disk`.
 std::shared_ptr<Disk> copy_disk(const Disk& disk);
