@@ -48,6 +48,43 @@ bool DivergenceOracle::has_missed_fork(GroupId group_id, const DriveImage& image
           context_.has_any_marked_since("manager_metadata_recovered", epoch_ns));
 }
 
+// Its in_sync members have lost power, so they may be images from before an activation that they lack.
+bool DivergenceOracle::has_unprovable_epoch(GroupId group_id, const std::string& target_name) {
+  const auto find_target = [this](const std::string& name) -> const TargetNode& {
+    return *std::ranges::find(cluster_.targets, name, &Node::get_name);
+  };
+  const auto& records = damage_.get_active_records().at(group_id);
+  const auto is_member = [&](const pb::GroupRecord& record) {
+    return std::ranges::count(record.replicas(), target_name, &pb::Replica::target_name) > 0;
+  };
+  const auto lacks_witness = [&](const pb::Replica& replica) {
+    return !is_in_sync(replica) || (replica.target_name() != target_name &&
+                                    damage_.has_lost_power(find_target(replica.target_name())));
+  };
+  const pb::GroupRecord& last_record = records.rbegin()->second;
+  return cluster_.has_forced_recovery && !is_member(last_record) &&
+         std::ranges::any_of(find_target(target_name).disks, [&](const std::shared_ptr<Disk>& disk) {
+           const auto& epochs = damage_.get_image(*disk).active_epochs;
+           if (!epochs.contains(group_id) || !records.contains(epochs.at(group_id))) return false;
+           const pb::GroupRecord& record = records.at(epochs.at(group_id));
+           const auto skips_record = [&](const pb::EpochGap& gap) {
+             return gap.first_epoch() <= record.epoch() && record.epoch() <= gap.last_epoch();
+           };
+           return std::ranges::any_of(last_record.skipped_epochs(), skips_record) &&
+                  std::ranges::all_of(record.replicas(), lacks_witness);
+         });
+}
+
+std::optional<std::string> DivergenceOracle::choose_replica_to_set_aside(const Status& refusal) {
+  static const std::regex kPattern(R"(group (\d+) has two histories.* or \(([^,)]+)[,)])");
+  const std::string message(refusal.get_message());
+  std::smatch match;
+  if (!std::regex_search(message, match, kPattern) ||
+      !has_unprovable_epoch(GroupId{static_cast<uint32_t>(std::stoul(match[1]))}, match[2]))
+    return std::nullopt;
+  return fmt::format("{}:{}", match.str(1), match.str(2));
+}
+
 void DivergenceOracle::check_deletions(const std::function<void()>& delete_replicas) {
   // Only the deletion of a diverged replica names the replica's own epoch.
   std::set<std::tuple<std::string, GroupId, Epoch>> unexplained_replicas;
@@ -79,6 +116,8 @@ bool check_deletion_refusal(RunContext& context, DamageLog& damage, const Status
   context.count_event("check.M6_refusal");
   const GroupId group_id{static_cast<uint32_t>(std::stoul(match[1]))};
   const pb::StoredGroup group = damage.get_stored_group(group_id);
+  // The sources of a salvage are listed as in_sync, but none is complete. The caller repeats the command.
+  if (!match[2].matched && group.active().phase() == pb::GROUP_PHASE_SALVAGING) return false;
   bool has_reachable_replica = false;
   bool has_unreadable_replica = false;
   for (const pb::Replica& replica : group.active().replicas()) {

@@ -16,8 +16,12 @@ class DivergenceOracle {
   // Runs `delete_replicas`. Each diverged replica that the manager deletes meanwhile must have missed an
   // event that can fork its group.
   void check_deletions(const std::function<void()>& delete_replicas);
+  // If `refusal`, a result of `cluster recover-metadata`, rightly asks for a choice between two histories,
+  // returns the value of --set-aside that keeps the served one.
+  std::optional<std::string> choose_replica_to_set_aside(const Status& refusal);
 
  private:
+  bool has_unprovable_epoch(GroupId group_id, const std::string& target_name);
   bool has_missed_fork(GroupId group_id, const DriveImage& image);
 
   RunContext& context_;
@@ -27,7 +31,7 @@ class DivergenceOracle {
   std::map<GroupId, int64_t> last_statement_times_ns_;
 };
 
-// Returns whether `status`, a result of `cluster delete-diverged-replicas`, asks for --accept-data-loss.
+// Returns whether `status`, a result of `cluster delete-diverged-replicas`, needs --accept-data-loss.
 // Reports a violation if the drives and targets contradict its reason.
 bool check_deletion_refusal(RunContext& context, DamageLog& damage, const Status& status);
 
