@@ -86,7 +86,9 @@ def test_stop_without_a_manager_reports_no_detach(cluster, daemon):
 
 
 class CorruptingProxy(threading.Thread):
-    """Flips a bit in the server's first segment of one connection, after `fault_request` has been set."""
+    """Flips a bit in the server's segment `segment_index` of one connection, once `fault_request` is set."""
+
+    segment_index = 0
 
     def __init__(self, server_address):
         super().__init__(daemon=True)
@@ -100,21 +102,38 @@ class CorruptingProxy(threading.Thread):
 
     def forward_bytes(self, client):
         with client, contextlib.suppress(OSError), socket.create_connection(self.server_address) as server:
-            has_fault = self.fault_request.is_set()
+            intact_count = self.segment_index if self.fault_request.is_set() else -1
             self.fault_request.clear()
             while data := (source := select.select([client, server], [], [])[0][0]).recv(1 << 16):
-                if has_fault and source is server:
-                    data, has_fault = data[:-1] + bytes([data[-1] ^ 1]), False
+                if source is server:
+                    data = data[:-1] + bytes([data[-1] ^ (intact_count == 0)])
+                    intact_count -= 1
                 (client if source is server else server).sendall(data)
 
 
-def test_corrupt_tls_record_fails_no_resuming_export(start_cluster):
-    cluster = start_cluster(managers=1)
-    config_path = write_client_config(cluster, issue_credential(cluster, "client", "node-1"))
+def start_manager_proxy(cluster, role):
+    """Returns the proxy, and the path of a client file that uses it."""
+    config_path = write_client_config(cluster, issue_credential(cluster, role, "node-1"))
     address = re.search(r"(127\.1\.0\.1):(\d+)", config_path.read_text())
     proxy = CorruptingProxy((address[1], int(address[2])))
     proxy_address = f"127.0.0.1:{proxy.listener.getsockname()[1]}"
     config_path.write_text(config_path.read_text().replace(address[0], proxy_address))
+    return proxy, config_path
+
+
+def test_corrupt_tls_record_fails_no_command_that_took_effect(start_cluster):
+    cluster = start_cluster(managers=1)
+    proxy, config_path = start_manager_proxy(cluster, "administrator")
+    for proxy.segment_index in range(6):
+        proxy.fault_request.set()
+        name = f"volume-{proxy.segment_index}"
+        result = cluster.run("volume", "create", name, size="1M", cluster=config_path, check=False)
+        assert (result.returncode == 0) == (name in cluster.run("volume", "list").stdout), result.stderr
+
+
+def test_corrupt_tls_record_fails_no_resuming_export(start_cluster):
+    cluster = start_cluster(managers=1)
+    proxy, config_path = start_manager_proxy(cluster, "client")
     daemon = Daemon(cluster, extra_arguments=["--cluster", config_path])
     daemon.attach(cluster.create_volume("volume"))
     connect_nbd(daemon.get_uri("volume")).pwrite(BLOCK, 0)

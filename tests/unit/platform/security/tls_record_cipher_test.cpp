@@ -132,13 +132,13 @@ TEST_P(TlsRecordCipherTest, RemovesPaddingButNotTrailingZeros) {
 
 TEST_P(TlsRecordCipherTest, RefusesAReplayedRecord) {
   const std::string record = encrypt_with_peer("data");
-  EXPECT_EQ(receive_bytes(record + record).get_code(), ErrorCode::kPermissionDenied);
+  EXPECT_EQ(receive_bytes(record + record).get_code(), ErrorCode::kUnavailable);
   EXPECT_EQ(to_text(received), "data");
 }
 
 TEST_P(TlsRecordCipherTest, RefusesTheRecordAfterAnOmittedOne) {
   encrypt_with_peer("omitted");
-  EXPECT_EQ(receive_bytes(encrypt_with_peer("data")).get_code(), ErrorCode::kPermissionDenied);
+  EXPECT_EQ(receive_bytes(encrypt_with_peer("data")).get_code(), ErrorCode::kUnavailable);
   EXPECT_TRUE(received.empty());
 }
 
@@ -146,7 +146,7 @@ TEST_P(TlsRecordCipherTest, RefusesItsOwnRecord) {
   Buffer record;
   cipher->append_plain_text(to_bytes("data"), record);
   cipher->seal_last_record(record);
-  EXPECT_EQ(receive_bytes(to_text(record)).get_code(), ErrorCode::kPermissionDenied);
+  EXPECT_EQ(receive_bytes(to_text(record)).get_code(), ErrorCode::kUnavailable);
 }
 
 TEST_P(TlsRecordCipherTest, IgnoresErrorsOfOtherOpensslUsersOnItsThread) {
@@ -198,9 +198,11 @@ TEST(TlsRecordTest, RefusesEveryAlteredBitAndEveryTruncation) {
 TEST(TlsRecordTest, RefusesAuthenticRecordsWithInvalidContent) {
   using namespace std::string_literals;
   for (const std::string& content :
-       {""s, "\0\0\0"s, "\x15"s, "data\x14"s, "\x18\0\0\x01\x02\x16"s, "\x18\0\x16"s, "\x18\0\0\x01\0\0\x16"s,
-        std::string(kMaxTlsPlainTextBytes + 2, '\x17')})
+       {"\0\0\0"s, "\x15"s, "data\x14"s, "\x18\0\0\x01\x02\x16"s, "\x18\0\x16"s, "\x18\0\0\x01\0\0\x16"s})
     EXPECT_EQ(open_first_records(make_record(content)).get_code(), ErrorCode::kPermissionDenied);
+  // The size is checked before the authentication, so it may be corrupt.
+  for (const std::string& content : {""s, std::string(kMaxTlsPlainTextBytes + 2, '\x17')})
+    EXPECT_EQ(open_first_records(make_record(content)).get_code(), ErrorCode::kUnavailable);
 }
 
 TEST(TlsRecordTest, OpensslCipherOpensOnlyIntactRecords) {
