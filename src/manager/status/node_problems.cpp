@@ -1,6 +1,7 @@
 #include "manager/status/node_problems.h"
 
 #include "base/quoted_text.h"
+#include "protocol/control_channel.h"
 
 namespace twinblock::manager {
 namespace {
@@ -75,14 +76,18 @@ void add_down_nodes(const ClusterState& state, const Observations& observations,
 
 void add_revoked_nodes(const Observations& observations, ProblemList& problems) {
   NameSet names;
+  std::set<std::string_view> role_names;
   for (const auto& [key, refusal] : observations.revoked_peers) {
-    if (is_node_role(key.first)) names.insert(key.second);
+    if (!is_node_role(key.first)) continue;
+    names.insert(key.second);
+    role_names.insert(get_role_name(key.first));
   }
   if (names.empty()) return;
   problems.add_problem(
       pb::PROBLEM_CAUSE_CREDENTIAL_REVOKED,
       fmt::format("the manager refuses the revoked credential of {}", format_names("node", names)),
-      "stop the node, or restart it with a new one from `twinblock credential issue client`",
+      fmt::format("stop the node, or restart it with a new one from `twinblock credential issue {}`",
+                  role_names.size() == 1 ? *role_names.begin() : "ROLE"),
       {.nodes = names});
 }
 

@@ -9,7 +9,15 @@ import pytest
 from etcd_support import exceed_etcd_quota
 from frontend_support import connect_nbd, run_program
 from harness.machine import wait_until
-from operations_support import edit_config, get_manager, get_problems, scrape_metrics, wait_for_problem
+from operations_support import (
+    edit_config,
+    get_manager,
+    get_problems,
+    issue_credential,
+    scrape_metrics,
+    wait_for_problem,
+    write_client_config,
+)
 
 
 def mount_tmpfs(exit_stack, path, size):
@@ -105,3 +113,10 @@ def test_cloned_revoked_and_misconfigured_targets(cluster):
     assert cluster.get_target_status("target-2")["cause"] == "credential_revoked"
     expected_line = "cannot reach the manager at 127.1.0.77:7400"
     wait_until(lambda: expected_line in misconfigured.stderr_path.read_text(), expected_line)
+
+
+def test_advice_for_a_revoked_reader_grants_no_write_access(cluster):
+    config_path = write_client_config(cluster, issue_credential(cluster, "reader", "node-1"))
+    cluster.serve(cluster.create_volume("data"), mode="read-only", cluster=config_path)
+    cluster.run("credential", "revoke", "reader:node-1", yes=True)
+    assert "credential issue reader" in wait_for_problem(cluster, "credential_revoked")["action"]
