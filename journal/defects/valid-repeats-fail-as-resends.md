@@ -13,7 +13,8 @@ get the wrong result, and the daemon chooses the error. In all of them, write A 
 
 A wait helps in none: no further message has to come. Succeeding without writing is wrong for the new write, unless the range already has its data, and the daemon does succeed then.
 
-**What could be narrowed.** The last case also covers complete commands that were unread at the close, because the connection was at its limit. Parsing them at the close would confine the
+**What could be narrowed.** The first case is ambiguous only for a remote client, or if all processes of the daemon die. After a crash of the daemon alone, a second process that holds
+a local client's socket could see whether the reply was read. That [was not built](../decisions/resend-evidence.md#what-remains), so it is an open bug. The last case also covers complete commands that were unread at the close, because the connection was at its limit. Parsing them at the close would confine the
 conflict to their repeats. It needs a second parser for each protocol, and was not built.
 
 **Tests.** The expected failures, in the order of the table, are `test_write_whose_reply_is_read_just_before_a_crash_can_be_repeated` and
