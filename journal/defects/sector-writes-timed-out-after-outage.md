@@ -13,5 +13,6 @@ a later one, and times out at its deadline. The first holder that ends in time r
 
 **Cost.** Once writes of a block time out, those within 1 s of their deadline time out too. The backlog still persists if one write takes over 1 s.
 
-**Tests.** `BlockBacklogTest`, whose first test fails without the fix. The tester's script passes. Its cluster test still failed with the fix, and was
+**Tests.** `BlockBacklogTest`, whose first test fails without the fix, and `test_steady_sector_writes_succeed_again_after_an_outage`.
+`KnownIssueOfSlowWrites` shows the remainder. The tester's script passes. Its cluster test still failed with the fix, and was
 replaced: it limited all traffic of the cluster to 1 Mbit/s, which the eviction after its cut saturated, so that single writes took 0.7 to 1.7 s.

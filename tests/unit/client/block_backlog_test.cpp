@@ -24,8 +24,11 @@ class BlockBacklogTest : public ClientTest {
   }
   size_t count_failures(size_t first_index) {
     size_t failure_count = 0;
-    for (size_t index = first_index; index < statuses_.size(); ++index)
-      failure_count += wait_for(statuses_[index]) == ErrorCode::kOk ? 0 : 1;
+    for (size_t index = first_index; index < statuses_.size(); ++index) {
+      const ErrorCode code = wait_for(statuses_[index]);
+      EXPECT_TRUE(code == ErrorCode::kOk || code == ErrorCode::kTimeout);
+      failure_count += code == ErrorCode::kOk ? 0 : 1;
+    }
     return failure_count;
   }
 

@@ -151,6 +151,7 @@ TEST_F(LateRetryTest, DeletionUndoesNoUndelete) {
 TEST_F(LateRetryTest, DeletionUndoesNoUndeleteAfterManyRenames) {
   const ErrorCode code = retry_deletion(16);
   EXPECT_NE(code, ErrorCode::kOk) << "the retry has deleted the volume";
+  EXPECT_THAT(list_volume_ids(), ElementsAre(Pair("v", 1)));
 }
 
 TEST_F(VolumeIdentityTest, InterruptedNameChangesContinueUnderTheNextLeader) {
