@@ -56,3 +56,23 @@ def test_throttled_requests_do_not_delay_a_planned_restart(cluster, node, final_
     cluster.run("volume", "update", "volume", bandwidth_limit=final_limit)
     status, log = node.wait_for_job("dd")
     assert status == 0, log
+
+
+@pytest.mark.extended
+def test_resize_during_the_attach_reaches_the_device(cluster, node):
+    cluster.create_volume("volume", "16M")
+    # The first helper of the attach follows the connection of the device, and starts when strace ends.
+    node.run_script(
+        """
+        strace -f -e execve -e inject=execve:delay_enter=3600s -p $(cat daemon.pid) &>strace.log &
+        echo $! >strace.pid
+        until grep -qs attached strace.log; do sleep 0.1; done
+        """
+    )
+    node.start_job("attach", "twinblock attach volume --frontend nbd-device")
+    node.wait_for_size("/dev/nbd0", 16 << 20)
+    cluster.run("volume", "resize", "volume", size="32M")
+    wait_until(lambda: str(32 << 20) in node.run_script("twinblock daemon status --json"), "the new size")
+    node.run_script("[ ! -e attach.status ]; kill -KILL $(cat strace.pid)")
+    assert node.wait_for_job("attach")[0] == 0
+    node.wait_for_size("/dev/nbd0", 32 << 20)
