@@ -83,8 +83,20 @@ Task<Status> RestrictionBackup::load_record() {
   const auto reply = co_await node_.access_node_record(std::move(request), kCallTimeout);
   if (!reply.is_ok()) co_return reply.get_status();
   replaced_records_.clear();
-  for (const pb::RelatedNodeRecord& record : reply->records())
+  // A successor would have removed this daemon's record, so the others are those of its neighbors.
+  const bool has_own_record = std::ranges::any_of(reply->records(), [this](const auto& record) {
+    pb::DaemonState state;
+    return record.key() == get_key() && state.ParseFromString(record.value()) &&
+           !platform_.is_from_earlier_boot(state);
+  });
+  const bool has_resumed_exports = !content_.attachment_ids.empty();
+  for (const pb::RelatedNodeRecord& record : reply->records()) {
+    // What a running daemon has adopted from this one was not lost.
+    if (record.has_running_writer() ? has_own_record || has_resumed_exports
+                                    : has_own_record && !discards_stored_record_)
+      continue;
     TWINBLOCK_CO_RETURN_IF_ERROR(adopt_record(record));
+  }
   if (reply->records().empty()) stored_content_ = {content_.state_id};
   is_loaded_ = true;
   co_return {};

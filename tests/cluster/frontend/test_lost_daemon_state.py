@@ -131,3 +131,27 @@ def test_restriction_outlasts_the_state_and_the_metadata(cluster):
     export_name = daemon.attach("volume", preempt=True)["nbd_export"]
     with expect_defect():
         assert export_name != "volume"
+
+
+def test_daemons_with_the_same_name_and_path_keep_the_empty_name_through_a_common_outage(cluster):
+    private_directory = cluster.work_directory / "private"
+    private_directory.mkdir()
+
+    def start_container(name):
+        directory = cluster.work_directory / name
+        directory.mkdir(exist_ok=True)
+        script = f'mount --bind {directory} "$0" && TWINBLOCK_PERSISTENT_DIRECTORY="$0" exec "$@"'
+        command = [TWINBLOCK, "serve", name, "--node", "node", "--nbd", private_directory / "nbd"]
+        server = cluster.spawn(name, ["unshare", "--mount", "sh", "-c", script, private_directory, *command])
+        wait_until(server.stdout_path.read_text, "the endpoints")
+        return server
+
+    names = [cluster.create_volume(name) for name in ("first", "second")]
+    servers = [start_container(name) for name in names]
+    # A limit that a start adopts applies to the empty name from the next start on.
+    for _ in range(2):
+        for server in servers:
+            server.kill()
+        servers = [start_container(name) for name in names]
+    for name in names:
+        connect_nbd(f"nbd+unix:///?socket={cluster.work_directory / name / 'nbd'}").pwrite(OLD_BLOCK, 0)
