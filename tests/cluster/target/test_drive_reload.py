@@ -159,6 +159,18 @@ def test_reload_keeps_a_drive_whose_path_became_a_link(start_cluster, keeps_old_
     assert list_drive_states(cluster, TARGET) == [*configured_states, "up", "up", "up"]
 
 
+def test_renamed_drive_is_removed_by_its_reported_path(start_cluster):
+    cluster = start_cluster(targets=2, drive_size="256M")
+    old_path = cluster.get_drive_path(TARGET)
+    cluster.run("drive", "add", TARGET, cluster.get_drive_path(TARGET, 2), size="256M")
+    old_path.rename(old_path.with_name("new.img"))
+    reload_target(cluster, "drive-1.img", "new.img")
+    wait_for_drive(cluster, "drive-2.img", "up")
+    cluster.run("drive", "drain", TARGET, old_path)
+    cluster.run("drive", "remove", TARGET, old_path, timeout_seconds=20)
+    assert list(list_drives(cluster)) == ["drive-2.img"]
+
+
 @needs_previous_release
 def test_replacement_restarts_a_target_of_an_earlier_release_under_an_upgraded_manager(stopped_cluster):
     cluster = stopped_cluster
