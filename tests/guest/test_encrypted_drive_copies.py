@@ -83,3 +83,11 @@ def test_unlock_refuses_a_copy_without_hardware_ids(server):
     is_unlocked = is_copy_unlocked(server)
     with expect_defect():
         assert not is_unlocked
+
+
+def test_operator_can_open_a_renumbered_drive_whose_recorded_path_is_hung(server):
+    """Without hardware ids, that equals a copy beside its hung original."""
+    encrypt_drive_and_attach_copy(server)
+    server.run_script("dmsetup suspend --nolockfs original")
+    assert not is_copy_unlocked(server)
+    assert is_copy_unlocked(server, "--accept-new-device /dev/mapper/twinblock-original")

@@ -309,14 +309,16 @@ std::optional<std::string> DriveKeys::find_recorded_device(const std::string& ma
 }
 
 // A copy has the same UUID, and udev links the device that it has seen last.
-std::string DriveKeys::find_device(const std::string& mapped_path, const std::string& luks_uuid) const {
+std::string DriveKeys::find_device(const std::string& mapped_path, const std::string& luks_uuid,
+                                   OtherDevice other_device) const {
   std::string link_path = get_device_link(luks_uuid);
   const std::optional<std::string> recorded_path = find_recorded_device(mapped_path);
   std::error_code error;
   if (!recorded_path ||
       std::filesystem::canonical(*recorded_path, error) == std::filesystem::canonical(link_path, error))
     return link_path;
-  if (probe_drive_identity(*recorded_path).get_code() == ErrorCode::kTimeout) return *recorded_path;
+  if (probe_drive_identity(*recorded_path).get_code() == ErrorCode::kTimeout)
+    return other_device == OtherDevice::kAccept ? link_path : *recorded_path;
   const std::optional<LuksHeader> header = read_luks_header(*recorded_path);
   const bool is_original =
       header && header->uuid == luks_uuid && may_be_recorded_medium(mapped_path, *recorded_path);
@@ -327,7 +329,7 @@ Status DriveKeys::unlock_drive(const std::string& mapped_path, OtherDevice other
   const bool has_mapping = is_existing_path(mapped_path);
   const Result<std::string> uuid = read_luks_uuid(mapped_path);
   if (!uuid.is_ok()) return has_mapping ? Status() : uuid.get_status();
-  const std::string device_path = find_device(mapped_path, *uuid);
+  const std::string device_path = find_device(mapped_path, *uuid, other_device);
   const Result<bool> is_locked = has_mapping ? remove_stale_mapping(mapped_path, device_path) : true;
   if (!is_locked.is_ok()) return is_locked.get_status();
   if (*is_locked) {
@@ -346,7 +348,10 @@ Status DriveKeys::open_mapping(const std::string& mapped_path, const std::string
                                OtherDevice other_device) const {
   // libcryptsetup has no timeout.
   if (probe_drive_identity(device_path).get_code() == ErrorCode::kTimeout)
-    return make_error(ErrorCode::kTimeout, "{} is hung", device_path);
+    return make_error(ErrorCode::kTimeout,
+                      "{} is hung; if the drive has moved to another device, run `twinblock drive unlock "
+                      "--accept-new-device {}`",
+                      device_path, mapped_path);
   if (other_device == OtherDevice::kRefuse && !may_be_recorded_medium(mapped_path, device_path)) {
     return make_error(ErrorCode::kNotFound,
                       "its device is absent, and {} has other hardware ids, so it may be a copy; if it "

@@ -62,7 +62,8 @@ class DriveKeys {
   Status open_mapping(const std::string& mapped_path, const std::string& device_path,
                       OtherDevice other_device) const;
   // The recorded device, if that is hung or still has the drive's UUID, and otherwise any that has.
-  std::string find_device(const std::string& mapped_path, const std::string& luks_uuid) const;
+  std::string find_device(const std::string& mapped_path, const std::string& luks_uuid,
+                          OtherDevice other_device) const;
   bool is_name_used(const std::string& mapped_path) const;
 
   std::filesystem::path directory_;
