@@ -85,9 +85,14 @@ def test_io_of_devices_times_out_after_a_crash_until_a_manager_returns(image, cl
     devices = start_writers(cluster, node)
     cluster.kill(*cluster.list_process_ids("manager"))
     node.signal_daemon("KILL")
+    node.run_script("sleep 4; if ls *.status; then exit 1; fi")
+    wait_until(lambda: "no manager has resumed" in node.read_daemon_log(), "the next process")
+    start_time = time.monotonic()
     for name in devices:
         status, log = node.wait_for_job(name)
         assert status != 0 and "Input/output error" in log, log
+    # The IO timeout, and as much for the reconnects and the scripts of an emulated guest.
+    assert time.monotonic() - start_time < 20
     cluster.start()
     wait_until(lambda: "resuming" not in node.run_script("twinblock daemon status"), "the resumption")
     for device in devices.values():

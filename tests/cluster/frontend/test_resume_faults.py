@@ -159,9 +159,11 @@ def test_io_after_a_crash_without_a_manager_ends_within_its_timeout(cluster, dae
     handle = connect_through_qemu(cluster, daemon)
     daemon.process.kill()
     cluster.pause(*cluster.list_process_ids("manager"))
-    handle.aio_zero(len(BLOCK), 0)
+    cookie = handle.aio_zero(len(BLOCK), 0)
     daemon.start()  # It takes the 10 s of the timeout.
     assert select.select([handle.aio_get_fd()], [], [], 1)[0]
+    with pytest.raises(nbd.Error, match="EIO"):
+        wait_for_reply(handle, cookie)
 
 
 def connect_without_a_manager(cluster, daemon):
