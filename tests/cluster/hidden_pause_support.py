@@ -19,7 +19,7 @@ KEEP_ALIVE_TIMEOUT_MS, PAUSE_SECONDS = 1000, 6
 
 def restart_targets(cluster, target_ids, launcher):
     """Returns their new processes."""
-    cluster.kill(*target_ids)
+    cluster.kill(*filter(cluster.is_running, target_ids))
     command = [*launcher, TWINBLOCK, "target", "run", "--config"]
     return [cluster.spawn(name, [*command, cluster.directory / name / "config.toml"]) for name in target_ids]
 
@@ -45,12 +45,13 @@ class PausableExport:
         self.daemon.start()
         self.export = self.daemon.attach(cluster.create_volume("volume", fence_timeout="5m"), mode=mode)
 
-    def connect_host(self, keep_alive_timeout_ms=KEEP_ALIVE_TIMEOUT_MS):
+    def connect_host(self, keep_alive_timeout_ms=KEEP_ALIVE_TIMEOUT_MS, writes_first=True):
         with pytest.MonkeyPatch.context() as patch:
             patch.setattr("queues.HOST_NQN", self.export["host_nqn"])
             self.admin_queue = NvmeQueue(*get_nvme_endpoint(self.export), 0, 0xFFFF)
             self.queue = self.admin_queue.connect_io_queue()
-        assert self.queue.write(0, bytes(BLOCK_SIZE))[0] == "ok"
+        if writes_first:
+            assert self.queue.write(0, bytes(BLOCK_SIZE))[0] == "ok"
         dwords = (KEEP_ALIVE_FEATURE, keep_alive_timeout_ms, 0)
         assert self.admin_queue.execute_command(SET_FEATURES, dwords)[0] == "ok"
 

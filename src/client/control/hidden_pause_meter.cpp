@@ -13,7 +13,6 @@ constexpr int kDriftDivisor = 1000;
 constexpr Duration kMaxLagAcrossRestart = 1s;
 // From the first reply to a request that follows the change of a clock.
 constexpr Duration kVerificationTimeout = 1s;
-constexpr Duration kAssumedPause = 24h;  // Longer than any useful keep-alive timeout.
 
 }  // namespace
 

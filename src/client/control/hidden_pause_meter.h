@@ -17,6 +17,8 @@ namespace twinblock {
 
 class HiddenPauseMeter {
  public:
+  static constexpr Duration kAssumedPause = 24h;  // Longer than any useful keep-alive timeout.
+
   // By the address of the shard. Each is relative to the local time.
   using Offsets = std::map<std::string, Duration>;
 

@@ -111,6 +111,23 @@ def test_write_of_an_expired_controller_replaces_no_later_one_after_the_targets_
     assert send_old_write_after_new_one(export) == NEW_BLOCK[:1]
 
 
+def test_new_clocks_of_the_targets_end_only_a_controller_that_precedes_them(cluster, open_node):
+    export = PausableExport(cluster, "exclusive")
+    reader = open_node("reader").attach_volume("volume", mode=READ_ONLY)
+    export.connect_host(60_000)
+    export.admin_queue.close()
+    target_ids = cluster.list_process_ids("target")
+    targets = restart_targets(cluster, target_ids, [*SHIFTED_CLOCK, 86400])
+    assert reader.read_block() == bytes(len(OLD_BLOCK))
+    export.connect_host(60_000, writes_first=False)
+    assert export.queue.write(0, bytes(len(OLD_BLOCK)))[0] == "ok"
+    for target in targets:
+        target.kill()
+    restart_targets(cluster, target_ids, [*SHIFTED_CLOCK, 2 * 86400])
+    assert reader.read_block() == bytes(len(OLD_BLOCK))
+    assert send_old_write_after_new_one(export) == NEW_BLOCK[:1]
+
+
 def test_partial_write_of_an_expired_controller_replaces_no_later_one(cluster, monkeypatch):
     monkeypatch.setattr(cluster, "create_volume", partial(cluster.create_volume, sector_size=SECTOR_SIZE))
     export = PausableExport(cluster, "exclusive")
