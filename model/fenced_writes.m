@@ -28,6 +28,7 @@ var
   has_superseded_write: boolean;
   -- Of the mirror.
   received_versions: VersionSet;
+  unlisted_versions: VersionSet;
   highest_unlisted_version: Version;
   -- One read at a time.
   has_read: array [ReplicaId] of boolean;
@@ -57,7 +58,7 @@ end;
 
 function has_missed_mirror(version: Version): boolean;
 begin
-  return version != 0 & !received_versions[version] & version > highest_unlisted_version;
+  return version != 0 & !received_versions[version] & !unlisted_versions[version] & version > highest_unlisted_version;
 end;
 
 function find_salvaged_version(): Version;
@@ -76,6 +77,7 @@ startstate begin
   clear is_complete;
   clear stored_versions;
   clear received_versions;
+  clear unlisted_versions;
   clear has_read;
   clear read_versions;
   settled_version := 0;
@@ -107,11 +109,18 @@ begin
   if read_versions[HOLDER] < version then apply_write(HOLDER, version); end;
   if read_versions[MIRROR] < version then
     apply_write(MIRROR, version);
-    if R11_UNLISTED_VERSIONS then highest_unlisted_version := get_maximum(highest_unlisted_version, version); end;
+    if R11_UNLISTED_VERSIONS then unlisted_versions[version] := true; end;
   end;
   complete_operation(version);
   clear has_read;
   clear read_versions;
+end;
+
+ruleset version: WriterId do
+  rule "mirror replaces an unlisted version by the bound" unlisted_versions[version] ==> begin
+    unlisted_versions[version] := false;
+    highest_unlisted_version := get_maximum(highest_unlisted_version, version);
+  end;
 end;
 
 rule "holder settles its version" is_complete[versions[HOLDER]] ==> begin

@@ -38,8 +38,8 @@ cannot both hold there:
 Twinblock keeps the second. Release 1.0.0 made it, every site meets a power loss, and the faulty histories need an operator who restores or
 clones every copy. The opposite choice is small: remove the merge of all members from E6, and the registration of all targets from M2.
 
-A former replica can have such a write from its first attempt. That case was a row of the table, and is now
-[fixed](../defects/restored-members-ignored-a-late-former-replica.md): its harmless history needs an absent target and an absent writer, so it may wait.
+A former replica can have such a write from its first attempt. The members [wait for it](../defects/restored-members-ignored-a-late-former-replica.md) for 60 s.
+If it returns later, they have served the old data.
 
 One restored mirror beside another whose last commit is corrupt equals a power loss only [without a watermark](../defects/recovery.md#a-restored-mirror-disproved-a-write-that-was-corrupt-on-the-other).
 

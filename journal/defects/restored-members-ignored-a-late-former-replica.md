@@ -36,7 +36,7 @@ its oldest write, so any answer of it counts. A metadata recovery forgets the li
 
 ## Why the bounded wait has no better form
 
-A model wrote this argument, and no other has reviewed it yet. The members have rebooted without a witness, a listed replica is absent, and a writer's node has not answered.
+A model wrote this argument. Another has reached [the same verdict](../checks/checked-exclusions.md) for the old data. The members have rebooted without a witness, a listed replica is absent, and a writer's node has not answered.
 
 | History | The resend | The members | The listed replica |
 |---|---|---|---|
@@ -54,3 +54,6 @@ The drives, the metadata and all running processes are equal in both until that 
 
 If the write had never reached that replica, the faulty history would be [the restore of all copies](../decisions/indistinguishable-restores.md), with the same old data. The argument depends on
 one premise: the loss of a target and a later power loss need no operator. `confirm_site_reboot` gives up that premise, and removes the case.
+
+The deletion of the late replica is no boundary, and is still open (`OnlyCopyOfTheWriteIsNotDeleted`). To keep it as a diverged replica would block new attachments until an operator
+acts, also in the harmless history. It needs a state of its own: kept, never rejoined, listed by the status, and freed by a command. That was not built.

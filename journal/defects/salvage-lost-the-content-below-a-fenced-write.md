@@ -32,7 +32,7 @@ fields. The proof needs feature level 4.
 | Case | Why | Could a record serve? |
 |---|---|---|
 | W has superseded a write, or a repair has brought it to the mirror. | The only copy of an acknowledged or read version may have been on the lost mirror. | Not needed for U, whose data is gone. Exact repairs could prove W itself. |
-| The mirror has had a repair of a higher version, or a full drive has refused a repair. | The report has one bound for each volume. | Yes, a set of versions. |
+| The mirror has had repairs of [over 256 higher versions](one-repair-lost-the-content-below-other-fenced-writes.md), or a full drive has refused a repair. | The report then has only a bound. | Yes, a longer list. |
 | Over 64 ranges were superseded within 5 s, and the group has had unsettled blocks at each check since. | The holder's list has collapsed. | Yes, for a commit per superseded write. |
 | W is a discard. | The store does not keep zeros under a discard of several blocks, so the version below W is unknown. | Yes, in the store. |
 | The holder was not the first replica to leave, has rejoined since, or had unreadable blocks. Or the mirror has restarted, or remembers 256 intervals or more. | The records cover one epoch, and the mirror's is in memory. | Yes, for more records. |
@@ -51,4 +51,4 @@ an overlap of two discards over several blocks is not listed. A return to P woul
 | Record the overlap among the superseded writes | It must be durable before the discard is, which puts a read and a commit before each discard. |
 | Mark an unsettled discard whose range had no zeros in the overlays and no listed version | It seems sound. It changes the checkpoint, and the mark must come out equal in every replay. It covers only blocks with data. |
 
-The last is the one to try. `KnownIssueOfFencedWrites` shows the discard, the repair of another block, and the collapsed list.
+The last is the one to try. `KnownIssueOfFencedWrites` shows the discard, the repairs of other blocks, and the collapsed list.

@@ -44,10 +44,7 @@ void Replica::report_fenced_versions(VolumeId volume_id) {
   pb::ReceivedVersions& report = report_received_versions(installed_epoch_);
   report.set_fenced_volume_id(to_integer(volume_id));
   const Epoch epoch{service_->context.group.kept_versions().last_report_epoch()};
-  if (const std::optional<Version> version = unlisted_versions_.find_highest_version(volume_id, epoch)) {
-    *report.mutable_highest_unlisted_version() =
-        make_versioned_range({.segment = {.layer_id = get_first_layer_id(volume_id)}}, *version);
-  }
+  unlisted_versions_.add_to_report(volume_id, epoch, report);
 }
 
 void Replica::report_mirrored_writes(std::optional<VolumeId> volume_id) {

@@ -12,12 +12,18 @@
 namespace twinblock {
 namespace {
 
+constexpr size_t kMaxUnlistedVersionCount = 256;
+
 // No acknowledgement or read has depended on such a write, because each needs it on all replicas (C1).
 bool has_missed_mirrors(const ReplicaContext& context, const SegmentId& segment, const BlockRun& run) {
   const auto& bounds = context.group.kept_versions().highest_unlisted_versions();
   const auto bound =
       std::ranges::find(bounds, to_integer(segment.get_volume_id()), &pb::VersionedRange::volume_id);
+  const auto is_same_version = [&](const pb::VersionedRange& entry) {
+    return entry.volume_id() == bound->volume_id() && get_version(entry) == run.version;
+  };
   return bound != bounds.end() && run.version > get_version(*bound) &&
+         std::ranges::none_of(context.group.kept_versions().unlisted_versions(), is_same_version) &&
          is_dropped_by_fence(context, context.replica_index, segment, run);
 }
 
@@ -59,13 +65,21 @@ void UnlistedVersions::begin_epoch(const pb::GroupRecord& record, bool is_comple
 }
 
 void UnlistedVersions::add_version(VolumeId volume_id, Version version) {
-  if (get_creation_epoch(version) == epoch_) versions_[volume_id] = std::max(versions_[volume_id], version);
+  if (get_creation_epoch(version) != epoch_) return;
+  auto& [bound, higher_versions] = versions_[volume_id];
+  if (version > bound) higher_versions.insert(version);
+  if (higher_versions.size() > kMaxUnlistedVersionCount)
+    bound = higher_versions.extract(higher_versions.begin()).value();
 }
 
-std::optional<Version> UnlistedVersions::find_highest_version(VolumeId volume_id, Epoch epoch) const {
-  if (epoch != epoch_) return std::nullopt;
+void UnlistedVersions::add_to_report(VolumeId volume_id, Epoch epoch, pb::ReceivedVersions& report) const {
+  if (epoch != epoch_) return;
   const auto entry = versions_.find(volume_id);
-  return entry == versions_.end() ? Version{} : entry->second;
+  const VolumeVersions versions = entry == versions_.end() ? VolumeVersions() : entry->second;
+  const BlockRange volume{.segment = {.layer_id = get_first_layer_id(volume_id)}};
+  *report.mutable_highest_unlisted_version() = make_versioned_range(volume, versions.bound);
+  for (const Version& version : versions.higher_versions)
+    *report.mutable_versions()->add_unlisted_versions() = make_versioned_range(volume, version);
 }
 
 bool is_mirrored(const pb::GroupRecord& group, const SegmentId& segment, const BlockRun& run) {

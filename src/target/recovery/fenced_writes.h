@@ -4,27 +4,35 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "target/recovery/replica_context.h"
 #include "target/recovery/superseded_writes.h"
 
 namespace twinblock {
 
-// For each volume, the highest version of one epoch that may have reached this replica although its received
-// versions omit it: by a repair, or by a write that did not complete. Kept in memory.
+// For each volume, the versions of one epoch that may have reached this replica although its received
+// versions omit them: by a repair, or by a write that did not complete. Kept in memory.
 class UnlistedVersions {
  public:
   // Call at each activation. The record of an epoch ends unless the replica `is_complete` since then.
   void begin_epoch(const pb::GroupRecord& record, bool is_complete);
   void add_version(VolumeId volume_id, Version version);
   // C6: a read may then return a version that only one replica has.
-  void record_refused_repair(VolumeId volume_id) { versions_[volume_id] = {UINT64_MAX, UINT64_MAX}; }
-  // Empty if it is unknown.
-  std::optional<Version> find_highest_version(VolumeId volume_id, Epoch epoch) const;
+  void record_refused_repair(VolumeId volume_id) {
+    versions_[volume_id] = {.bound = {UINT64_MAX, UINT64_MAX}};
+  }
+  // Adds nothing if the versions of `epoch` are unknown.
+  void add_to_report(VolumeId volume_id, Epoch epoch, pb::ReceivedVersions& report) const;
 
  private:
+  struct VolumeVersions {
+    Version bound;  // Stands for all versions up to it.
+    std::set<Version> higher_versions{};
+  };
+
   Epoch epoch_{};
-  std::map<VolumeId, Version> versions_;
+  std::map<VolumeId, VolumeVersions> versions_;
 };
 
 // Whether `run` is among the last writes that all replicas held.

@@ -196,10 +196,8 @@ TEST_F(HalfWriteTest, WaitForAnAbsentMirrorDoesNotSayThatDataIsLost) {
 TEST_F(HalfWriteTest, SalvageKeepsTheContentBelowAFencedWrite) {
   fence_half_write();
   const pb::AdminReply reply = salvage_without_second_replica();
-  ASSERT_LE(reply.lost_ranges_size(), 1);
-  read_block();
-  const bool is_lost = statuses_.back()->get_code() == ErrorCode::kDataLoss;
-  EXPECT_FALSE(is_lost);
+  EXPECT_EQ(reply.lost_ranges_size(), 0);
+  EXPECT_TRUE(read_block() == make_bytes(kOldValue));
 }
 
 class LateFormerReplicaTest : public HalfWriteTest {
@@ -234,8 +232,7 @@ class LateFormerReplicaTest : public HalfWriteTest {
 
 TEST_F(LateFormerReplicaTest, RestoredMembersTakeItsResentWrite) {
   ASSERT_NO_FATAL_FAILURE(return_after_restore_of_members(20s));
-  const bool is_outdated = read_block() == make_bytes(kOldValue);
-  EXPECT_FALSE(is_outdated);
+  EXPECT_TRUE(read_block() == new_data_);
 }
 
 using KnownIssueOfLateFormerReplicas = LateFormerReplicaTest;
@@ -244,6 +241,16 @@ TEST_F(KnownIssueOfLateFormerReplicas, RestoredMembersServeNoOldDataAfterTheirWa
   ASSERT_NO_FATAL_FAILURE(return_after_restore_of_members(70s));
   const bool is_outdated = read_block() == make_bytes(kOldValue);
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_outdated), "is_outdated");
+}
+
+TEST_F(KnownIssueOfLateFormerReplicas, OnlyCopyOfTheWriteIsNotDeleted) {
+  ASSERT_NO_FATAL_FAILURE(return_after_restore_of_members(70s));
+  simulation_.run_for(10s);
+  const pb::ClusterStatus status = get_status();
+  const auto target = std::ranges::find(status.targets(), first_->process.get_name(), &pb::TargetStatus::id);
+  ASSERT_EQ(target->drives(0).state(), "up");
+  const bool is_deleted = target->drives(0).used_bytes() < kChunkBytes;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_deleted), "is_deleted");
 }
 
 TEST_F(HalfWriteTest, ReturnedMirrorDisprovesACorruptWriteAfterARestartOfItsHolder) {

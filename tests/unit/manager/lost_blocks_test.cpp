@@ -166,6 +166,30 @@ TEST_F(LostBlocksTest, DrainIsRefusedBeforeTheSourceReportsTheDamageThatItsMirro
               testing::HasSubstr("may be readable again"));
 }
 
+TEST_F(LostBlocksTest, SalvageGetsEachUnlistedVersionOrABoundAboveIt) {
+  ASSERT_TRUE(attach(add_node("node-1"), "EXCLUSIVE").is_ok());
+  first->received_versions.emplace();
+  for (uint64_t version = 1; version <= 1026; ++version) {
+    pb::VersionedRange& entry = *first->received_versions->add_unlisted_versions();
+    entry.set_volume_id(1);
+    entry.set_major_version(version);
+  }
+  second->crash();
+  simulation.run_for(5s);
+  expect_admin("fence_node { volume_name: 'v' node_name: 'node-1' }");
+  StubTarget& replacement = get_replica_target(1);
+  first->crash();
+  second->start();
+  simulation.run_for(10s);
+  start_task(call_admin(fmt::format("salvage_volume {{ name: 'v' assumed_lost: '{}' }}", first->name)));
+  simulation.run_for(1s);
+  const pb::GroupRecord& record = replacement.drives[0].replicas.begin()->second.active_record();
+  ASSERT_EQ(record.phase(), pb::GROUP_PHASE_SALVAGING);
+  EXPECT_EQ(record.kept_versions().unlisted_versions_size(), 1024);
+  ASSERT_EQ(record.kept_versions().highest_unlisted_versions_size(), 1);
+  EXPECT_EQ(record.kept_versions().highest_unlisted_versions(0).major_version(), 1026);
+}
+
 TEST_F(LostBlocksTest, KeptVersionsReachTargetsButNoNode) {
   StubNode& node = add_node("node-1");
   first->received_versions = parse_message<pb::VersionSet>("series { key: 1 lengths: [2, 3] }");

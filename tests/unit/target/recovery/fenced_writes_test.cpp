@@ -39,6 +39,7 @@ class FencedWriteTest : public RecoveryTest {
     *kept_versions.mutable_series() = report.versions().series();
     kept_versions.add_complete_volume_ids(report.fenced_volume_id());
     *kept_versions.add_highest_unlisted_versions() = report.highest_unlisted_version();
+    *kept_versions.mutable_unlisted_versions() = report.versions().unlisted_versions();
     record.mutable_fence_history()->set_first_unfenced_epoch(3);
     crash_target(1);
   }
@@ -51,6 +52,17 @@ class FencedWriteTest : public RecoveryTest {
     activate_epoch(members, pb::GROUP_PHASE_SALVAGING);
     EXPECT_TRUE(wait_for_copy(destination_index));
     return read_blocks(destination_index, {0, 1});
+  }
+
+  // The write has reached target 0, and a repair brings it to target 1.
+  void repair_mirror(uint32_t block, Version version, char fill) {
+    RawRequest repair = make_write(block, version, fill);
+    write({0}, repair, false);
+    repair.header.opcode = Opcode::kRepairWrite;
+    ASSERT_EQ(call(1, repair).header.code, ErrorCode::kOk);
+  }
+  void repair_other_blocks(uint32_t block_count) {
+    for (uint32_t block = 5; block < 5 + block_count; ++block) repair_mirror(block, take_version(), 'r');
   }
 
   Version lower_version;
@@ -77,6 +89,21 @@ TEST_F(FencedWriteTest, BlocksAreLostIfARepairHasBroughtItToTheMirror) {
   RawRequest repair = make_write(0, fenced_version, 'f');
   repair.header.opcode = Opcode::kRepairWrite;
   ASSERT_EQ(call(1, repair).header.code, ErrorCode::kOk);
+  fence_writers();
+  EXPECT_THAT(salvage_blocks(), ElementsAre("lost", "lost"));
+}
+
+TEST_F(FencedWriteTest, RepairsOfLaterWritesToOtherBlocksLoseNothing) {
+  repair_other_blocks(256);
+  fence_writers();
+  EXPECT_THAT(salvage_blocks(), ElementsAre("a", "a"));
+}
+
+TEST_F(FencedWriteTest, BlocksAreLostIfTheirRepairHasLeftTheList) {
+  RawRequest repair = make_write(0, fenced_version, 'f');
+  repair.header.opcode = Opcode::kRepairWrite;
+  ASSERT_EQ(call(1, repair).header.code, ErrorCode::kOk);
+  repair_other_blocks(256);
   fence_writers();
   EXPECT_THAT(salvage_blocks(), ElementsAre("lost", "lost"));
 }
@@ -119,11 +146,8 @@ TEST_F(KnownIssueOfFencedWrites, SalvageKeepsTheContentBelowADiscard) {
   expect_needless_loss();
 }
 
-TEST_F(KnownIssueOfFencedWrites, SalvageKeepsTheContentAfterARepairOfAnotherBlock) {
-  RawRequest repair = make_write(5, take_version(), 'r');
-  write({0}, repair, false);
-  repair.header.opcode = Opcode::kRepairWrite;
-  ASSERT_EQ(call(1, repair).header.code, ErrorCode::kOk);
+TEST_F(KnownIssueOfFencedWrites, SalvageKeepsTheContentAfterManyRepairsOfOtherBlocks) {
+  repair_other_blocks(257);
   expect_needless_loss();
 }
 
