@@ -116,9 +116,8 @@ void ExportSession::record_new_write(uint64_t write_id) {
   if (++new_write_count_ > queue_depth_ || !may_be_relay() || !may_resend_on_other_session()) return;
   for (ExportSession* other : list_replaced_sessions()) {
     if (session_number_ <= other->outlived_session_count_) continue;
-    if (other->overtaken_write_ids_.size() == kMaxOvertakenWriteCount)
-      other->overtaken_write_ids_.pop_front();
-    other->overtaken_write_ids_.push_back(write_id);
+    if (other->overtaken_writes_.size() == kMaxOvertakenWriteCount) other->overtaken_writes_.pop_front();
+    other->overtaken_writes_.push_back({write_id, session_number_});
   }
 }
 
@@ -128,7 +127,8 @@ Task<Status> ExportSession::wait_for_relayed_close() {
   for (int step = 0; step < 2; ++step) co_await sleep_for(export_->environment_, kRelayedCloseDelay / 2);
   if (transport_.has_lost_client()) co_return ErrorCode::kIoError;
   outlived_session_count_ = std::max(outlived_session_count_, session_count);
-  if (session_count == export_->opened_session_count_) overtaken_write_ids_.clear();
+  std::erase_if(overtaken_writes_,
+                [&](const OvertakenWrite& write) { return write.session_number <= session_count; });
   co_return {};
 }
 
@@ -319,7 +319,7 @@ void ExportSession::save_state(pb::SessionState& state) const {
     state.mutable_emulator_arguments()->Assign(arguments.begin(), arguments.end());
     state.set_is_peer_kind_final(peer_process_->is_kind_final());
   }
-  state.mutable_overtaken_write_ids()->Assign(overtaken_write_ids_.begin(), overtaken_write_ids_.end());
+  for (const OvertakenWrite& write : overtaken_writes_) state.add_overtaken_write_ids(write.id);
   state.set_new_write_count(new_write_count_);
   state.set_has_deep_queue(has_deep_queue_);
   state.set_session_number(session_number_);
@@ -337,7 +337,7 @@ void ExportSession::restore_state(const pb::SessionState& state) {
   export_->opened_session_count_ = std::max(export_->opened_session_count_, state.opened_session_count()) + 1;
   if (state.session_number() != 0) session_number_ = state.session_number();
   access_generation_ = state.access_generation();
-  overtaken_write_ids_.assign(state.overtaken_write_ids().begin(), state.overtaken_write_ids().end());
+  for (const uint64_t id : state.overtaken_write_ids()) overtaken_writes_.push_back({id});
   has_deep_queue_ = state.has_deep_queue();
   // A session of an earlier release is not new either.
   new_write_count_ = state.has_new_write_count() ? state.new_write_count() : queue_depth_;

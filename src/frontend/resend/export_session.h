@@ -112,6 +112,10 @@ class ExportSession : public AutoUnlinkHook {
     uint64_t tag = 0;
     uint64_t number = 0;
   };
+  struct OvertakenWrite {
+    uint64_t id = 0;
+    uint64_t session_number = 0;  // Of the possible resend. 0 after a planned restart.
+  };
   static constexpr int kReplyIndexBits = 9;
 
   // The reader is known to be the client. Linux's nbd driver reuses a cookie now and then, by chance.
@@ -143,7 +147,7 @@ class ExportSession : public AutoUnlinkHook {
   // record may be that resend, and an equal one of an earlier relayed session its original.
   void record_new_write(uint64_t write_id);
   bool may_be_overtaken(uint64_t write_id) const {
-    return std::ranges::find(overtaken_write_ids_, write_id) != overtaken_write_ids_.end();
+    return std::ranges::find(overtaken_writes_, write_id, &OvertakenWrite::id) != overtaken_writes_.end();
   }
   bool has_finished_resending(const WriteRecord& record) const;
   // Whether the latest command can be a resend that an equal write has overtaken.
@@ -178,7 +182,7 @@ class ExportSession : public AutoUnlinkHook {
   uint64_t reply_count_ = 0;
   uint64_t delivered_bytes_ = 0;  // A lower bound.
   uint64_t new_write_count_ = 0;
-  std::deque<uint64_t> overtaken_write_ids_;
+  std::deque<OvertakenWrite> overtaken_writes_;
   uint64_t outlived_session_count_ = 0;  // The export's sessions up to this one have not replaced it.
   TimePoint open_time_ = export_->environment_.get_time();
   bool may_have_replaced_input_ = true;
