@@ -297,3 +297,13 @@ Two of 200,065 new seeds failed, both among the 67,065 with `--destroy-data`. Ne
   whose range has changed.
 - **8200052474** (continuity): a large NBD write arrives just after a planned restart of the daemon, while a target is cut from all nodes. It fails after 8.7 s,
   which the check does not count as a timeout.
+
+## Failed resends at 6ea2e36a
+
+Three seeds failed `continuity`. Each is a known issue that precedes this commit's changes to resends, by its trace; none was run on an earlier commit.
+
+- **300005006338:** no manager answers after a daemon crash. A write arrives 2.7 s after the start at 30.04 s, and times out 9.75 s after that start.
+- **300007013666:** a shared peer's detach is committed at 5.41 s. The write begins at 5.45 s, and its node learns of the detach at 5.49 s, so the record counts the peer.
+- **300005011655:** the same on an exclusive export. A reader's detach is committed at 2.44 s, and no notice reaches the node before the write at 2.56 s.
+
+`test_resend_after_peer_detach.py` is the expected failure for the last two.
