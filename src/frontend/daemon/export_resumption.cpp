@@ -13,7 +13,8 @@
 namespace twinblock {
 namespace {
 
-constexpr Duration kResumeTimeout = 24h;
+// A resume that gives up fails its export for good, whatever the IO timeout.
+constexpr Duration kResumeTimeout = kNoIoTimeout;
 // After it, an export accepts requests without an attachment, so that they can time out.
 constexpr Duration kEarlyResumptionDelay = 2s;
 // Longer than the default IO timeout, so it only concerns peers that stop in the middle of a request or

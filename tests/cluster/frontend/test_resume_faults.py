@@ -16,6 +16,7 @@ from frontend_support import Daemon, connect_nbd, run_program
 from harness.known_issue import expect_defect, known_issue
 from harness.machine import TWINBLOCK, wait_until
 from harness.releases import PREVIOUS_TWINBLOCK, needs_previous_release
+from hidden_pause_support import PausableExport
 from operations_support import issue_credential, write_client_config
 from pipelined_nbd_support import PipelinedNbdClient
 
@@ -285,3 +286,18 @@ def test_export_that_waits_for_a_manager_allows_a_detach_and_a_restart(cluster, 
     errors = [daemon.run(*command, check=False, timeout_seconds=60).stderr for command in commands]
     with expect_defect():
         assert not any("is resuming" in error for error in errors)
+
+
+def test_export_resumes_after_a_day_without_a_manager(cluster):
+    export = PausableExport(cluster, "exclusive")
+    daemon = export.daemon
+    connect_nbd(daemon.get_uri("volume")).pwrite(BLOCK, 0)
+    daemon.process.kill()
+    cluster.kill(*cluster.list_process_ids("manager"))
+    spawn_again(daemon)
+    wait_until(lambda: "no manager has resumed" in daemon.process.stderr_path.read_text(), "the start")
+    export.clock_path.with_suffix(".new").write_text("+25h")
+    export.clock_path.with_suffix(".new").rename(export.clock_path)
+    wait_until(lambda: daemon.run("daemon", "status", check=False).returncode == 0, "the control socket")
+    cluster.start()
+    assert_export_resumes(daemon)
