@@ -19,6 +19,7 @@ void MirrorGroup::update(const pb::GroupRecord& record) {
   for (EpochListener& listener : epoch_listeners_) listener.on_epoch_end();
 
   const auto previous_replicas = std::exchange(replicas_, {});
+  if (membership_.replacements == 0) replacement_time_ = connections_.get_environment().get_time();
   membership_ = {.epoch = epoch};
   serialized_record_ = std::make_shared<const std::string>(record.SerializeAsString());
   next_poll_time_ = {};

@@ -103,6 +103,8 @@ class MirrorGroup {
   bool is_volume_unrepaired(VolumeId volume_id) const {
     return std::ranges::count(unrepaired_volume_ids_, to_integer(volume_id)) > 0;
   }
+  // Since when every epoch that this node has seen has had a replacement. Precondition: the current one has.
+  TimePoint get_replacement_time() const { return replacement_time_; }
   // Whether it serves, and no replica is known to leave requests unanswered.
   bool is_responsive() const;
   // Whether a request has to wait for another epoch, or for the return of a replica.
@@ -128,6 +130,7 @@ class MirrorGroup {
   ConnectionPool& connections_;
   GroupId id_;
   Membership membership_;
+  TimePoint replacement_time_;
   TimePoint next_poll_time_;
   Duration poll_interval_{};
   boost::container::small_vector<Replica, 2> replicas_;
