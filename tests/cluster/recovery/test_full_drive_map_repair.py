@@ -58,7 +58,9 @@ def test_other_pages_are_readable_if_the_restored_blocks_do_not_fit(start_cluste
     handle = connect_nbd(cluster.serve("data", mode="read-only").get_uri())
     content = read_block(handle, LAST_BLOCK)
     if content is None:
-        assert any("no source proves" in cluster.read_log(name) for name in cluster.list_process_ids("target"))
+        assert any(
+            "no source proves" in cluster.read_log(name) for name in cluster.list_process_ids("target")
+        )
     else:
         assert content == make_block("data", LAST_BLOCK)
     with expect_defect():

@@ -109,7 +109,9 @@ def send_write_to_mirror_first(cluster):
     cluster.resume("target-1", "manager-1")
     while handle.aio_in_flight() > 0:
         handle.poll(-1)
-    results = {get_error_number(functools.partial(handle.aio_command_completed, cookie)) for cookie in cookies}
+    results = {
+        get_error_number(functools.partial(handle.aio_command_completed, cookie)) for cookie in cookies
+    }
     assert results - {0} == {errno.ENOSPC}
 
 

@@ -42,10 +42,15 @@ TEST_P(LogBoundaryTest, DamagedRecordThatFillsItsZoneIsNotTakenForTheEnd) {
 TEST_P(LogBoundaryTest, RecordsBeyondAZeroedHeaderNeverReturn) {
   for (const uint64_t offset_bytes : write_zone_filling_record())
     disk->write_bytes(offset_bytes, std::array<std::byte, kSectorSize>{});
-  // Only the sector log can recognize the later records.
+  // The sector log recognizes the later records, unless the first sector of their zones is damaged too.
   if (GetParam() == store::kFormatVersion) {
-    EXPECT_EQ(open().get_code(), ErrorCode::kDataLoss);
-    return;
+    ASSERT_EQ(open().get_code(), ErrorCode::kDataLoss);
+    const store::Superblock superblock = read_superblock();
+    for (uint32_t zone = 3; zone < superblock.geometry.zone_count; ++zone) {
+      const uint64_t offset_bytes = superblock.geometry.get_zone_offset(zone);
+      if (read_record_header(offset_bytes).salt == superblock.salt)
+        disk->write_bytes(offset_bytes, std::array<std::byte, kSectorSize>{});
+    }
   }
   ASSERT_TRUE(open().is_ok());
   for (uint64_t version = 100; version < 200; ++version) {

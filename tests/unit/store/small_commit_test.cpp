@@ -84,6 +84,13 @@ TEST_F(EarlierCommitFormTest, PartOfASuccessorProvesThatTheDataWasDurable) {
   EXPECT_TRUE(read(2).runs.at(0).has_flag(kRunTorn));
 }
 
+TEST_F(EarlierCommitFormTest, DamagedSuccessorMayProveThatTheDataWasDurable) {
+  zero_unit(record_offset + kBlockSize);
+  revert_data_sector(0);
+  restart();
+  EXPECT_TRUE(read(2).runs.at(0).has_flag(kRunTorn));
+}
+
 TEST_F(EarlierCommitFormTest, DamagedSectorHasNoEffect) {
   disk->flip_bit(record_offset);
   restart();

@@ -280,6 +280,20 @@ TEST_F(FullFileSystemPageTest, CopyFromAMirrorFitsAndFreesNoKeptBlock) {
   for (uint32_t block = 0; block < kBlockCount; ++block) ASSERT_TRUE(has_block(block, 10)) << block;
 }
 
+TEST_F(FullFileSystemPageTest, CopyWithoutAReserveWaitsForSpaceAndFreesNoKeptBlock) {
+  constexpr SegmentId kFiller{GroupId{3}, 0, LayerId{3}};
+  for (uint32_t block = 0; try_write({block, 1, 10}, kFiller, WriteClass::kRepair).is_ok();) ++block;
+  const auto copy_blocks = [&] { return try_write({0, 64, 10}, kSegment, WriteClass::kCatchUp).get_code(); };
+  ASSERT_EQ(copy_blocks(), ErrorCode::kNoSpace);
+  simulation.run_for(5s);
+  ASSERT_EQ(copy_blocks(), ErrorCode::kNoSpace);
+  disk->faults.max_allocated_bytes = UINT64_MAX;
+  ASSERT_EQ(copy_blocks(), ErrorCode::kOk);
+  misread(0, 0);
+  ASSERT_TRUE(simulation.run_task(store->restore_lost_pages(kSegment.group_id)).is_ok());
+  for (uint32_t block = 0; block < kBlockCount; ++block) ASSERT_TRUE(has_block(block, 10)) << block;
+}
+
 TEST_F(FullFileSystemPageTest, CopyFromAMirrorReplacesTheWholePage) {
   for (uint32_t block = 0; block < kBlockCount; block += 2)
     ASSERT_TRUE(try_write({block, 2, 10}, kSegment, WriteClass::kCatchUp).is_ok()) << block;
