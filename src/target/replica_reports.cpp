@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "base/simulation_hooks.h"
 #include "target/replica.h"
 #include "target/target_drive.h"
 
@@ -92,7 +93,7 @@ void Replica::report_repair(uint64_t repair_id, bool is_complete, bool is_out_of
 
 bool Replica::has_refused_writes() const {
   return is_serving() && !service_->repair.get_refused_write_holders().empty() &&
-         shard_.feature_level >= FeatureLevel::kLevel4;
+         shard_.feature_level >= FeatureLevel::kLevel4 && !should_inject_fault("target_keeps_refused_writes");
 }
 
 void Replica::add_to_heartbeat(pb::ShardHeartbeat& heartbeat,

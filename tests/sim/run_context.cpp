@@ -83,10 +83,12 @@ bool RunContext::has_any_marked_since(std::string_view mark, int64_t start_ns) c
 
 bool RunContext::should_inject_fault(std::string_view fault_point) {
   if (fault_point == "client_without_reservations") return !scenario.reserves_space;
-  if (!are_faults_active) return false;
+  const bool lasts_whole_run = fault_point == "target_keeps_refused_writes";
+  if (!are_faults_active && !lasts_whole_run) return false;
   auto entry = enabled_fault_points_.find(fault_point);
   if (entry == enabled_fault_points_.end())
     entry = enabled_fault_points_.emplace(fault_point, draw_boolean(random)).first;
+  if (lasts_whole_run) return entry->second;
   if (!entry->second || !draw_boolean(random, scenario.fault_point_probability)) return false;
   spdlog::debug("fault point: {}", fault_point);
   count_event(fmt::format("fault_point.{}", fault_point));

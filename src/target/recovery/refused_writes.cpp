@@ -12,8 +12,15 @@ namespace {
 // [first][second]: the blocks in which replica `first` has a higher version than replica `second`.
 using NewerBlockCounts = std::array<std::array<uint64_t, kMaxReplicaCount>, kMaxReplicaCount>;
 
+// R11: if the full replica fails during the rejoin, a salvage must be able to keep each hidden version. No
+// fence has followed a write of this epoch.
+bool may_hide_run(const ReplicaContext& context, const BlockRun& run) {
+  return (run.flags & ~(kRunZero | kRunUnsettled)) == 0 &&
+         (!run.has_flag(kRunUnsettled) || Epoch{run.applied_epoch} == context.get_epoch());
+}
+
 // Adds a prefix of `range` to `counts`, and removes that prefix. Returns false if a read fails, or if the
-// replicas differ in more than intact, unsettled writes.
+// replicas differ in more than intact, unsettled writes of this epoch.
 Task<bool> count_newer_blocks(ReplicaContext& context, BlockRange& range, NewerBlockCounts& counts) {
   std::vector<RunBuffer> contents;
   BlockRange prefix = range;
@@ -37,7 +44,7 @@ Task<bool> count_newer_blocks(ReplicaContext& context, BlockRange& range, NewerB
     for (size_t index = 0; index < cursors.size(); ++index) {
       states[index] = cursors[index].get_run(block, end_block);
       end_block = states[index].get_end_block();
-      if ((states[index].flags & ~(kRunZero | kRunUnsettled)) != 0) co_return false;
+      if (!may_hide_run(context, states[index])) co_return false;
     }
     for (size_t first = 0; first < cursors.size(); ++first) {
       for (size_t second = 0; second < cursors.size(); ++second) {
@@ -57,7 +64,7 @@ Task<std::vector<std::string>> list_holders_of_refused_writes(ReplicaContext& co
                                                               std::vector<BlockRange> ranges) {
   std::vector<std::string> drive_uuids;
   // Without free blocks, this replica may lack writes of the full one, which its copy would have to store.
-  if (context.group.phase() != pb::GROUP_PHASE_SERVING ||
+  if (context.group.phase() != pb::GROUP_PHASE_SERVING || !context.group.unrepaired_volume_ids().empty() ||
       !std::ranges::all_of(context.group.replicas(), is_in_sync) || context.store.get_free_block_count() == 0)
     co_return drive_uuids;
   NewerBlockCounts counts{};

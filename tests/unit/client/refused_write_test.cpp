@@ -85,6 +85,16 @@ class RefusedWriteTest : public ClientTest {
     return errors;
   }
 
+  void salvage_without_large_drive() {
+    large_->shard.reset();
+    start_target(*former_);
+    simulation_.run_for(30s);
+    pb::AdminRequest request;
+    request.mutable_salvage_volume()->set_name("data");
+    request.mutable_salvage_volume()->add_assumed_lost(large_->process.get_name());
+    run_admin(request);
+  }
+
   void expect_equal_copies(const std::string& name = "data") {
     const VerificationReport report = verify_copies(name);
     EXPECT_TRUE(report.are_copies_identical()) << report.differing_block_count;
@@ -141,14 +151,40 @@ TEST_F(RefusedWriteTest, SalvageAfterAReadKeepsTheAcknowledgedContent) {
   ASSERT_NO_FATAL_FAILURE(send_refused_write(writer));
   simulation_.run_for(3s);
   ASSERT_EQ(read_refused_range(writer, 1), ErrorCodes());
-  large_->shard.reset();
-  start_target(*former_);
-  simulation_.run_for(30s);
-  pb::AdminRequest request;
-  request.mutable_salvage_volume()->set_name("data");
-  request.mutable_salvage_volume()->add_assumed_lost(large_->process.get_name());
-  run_admin(request);
+  salvage_without_large_drive();
   EXPECT_EQ(read_refused_range(writer, 1), ErrorCodes());
+}
+
+// A mirror has crashed, and the data does not fit on its replacement.
+class FullReplacementTest : public RefusedWriteTest {
+ protected:
+  void SetUp() override {
+    RefusedWriteTest::SetUp();
+    writer_ = &attach(pb::ATTACHMENT_MODE_EXCLUSIVE);
+    ASSERT_EQ(write_bytes(*writer_, 0, make_bytes(1, 16 * kMib)), ErrorCode::kOk);
+    simulation_.run_for(2s);
+    former_->shard.reset();
+    status_ = &start_io(writer_->volume->write(0, data_));
+    simulation_.run_for(3s);
+  }
+
+  const Bytes data_ = make_bytes(2, 16 * kMib);
+  Client* writer_ = nullptr;
+  const PendingStatus* status_ = nullptr;
+};
+
+TEST_F(FullReplacementTest, OverwriteSucceedsIfTheMirrorRestarts) {
+  start_target(*former_);
+  EXPECT_EQ(wait_for(*status_), ErrorCode::kOk);
+  EXPECT_EQ(read_bytes(*writer_, 0, data_.size()), data_);
+}
+
+TEST_F(FullReplacementTest, OverwritesWaitOnlyOnceIfTheMirrorStaysAbsent) {
+  EXPECT_EQ(wait_for(*status_), ErrorCode::kNoSpace);
+  const PendingStatus& status = start_io(writer_->volume->write(0, data_));
+  simulation_.run_for(1s);
+  ASSERT_TRUE(status.has_value());
+  EXPECT_EQ(status->get_code(), ErrorCode::kNoSpace);
 }
 
 TEST_F(RefusedWriteTest, CopiesAreEqualAfterTheWritesOfManyNodes) {
@@ -421,20 +457,41 @@ TEST_F(UnreservedWriteTest, BothHoldersOfThreeCopiesDropTheWrite) {
   expect_healthy_equal_copies("wide");
 }
 
-TEST_F(UnreservedWriteTest, GroupServesIfTheFullReplicaIsLostDuringTheRejoin) {
-  Client& writer = attach(pb::ATTACHMENT_MODE_EXCLUSIVE);
+enum class DetachTime : uint8_t { kNever, kBeforeRejoin, kInRejoin };
+
+// The second parameter is the time from the start of the rejoin to the fault.
+class InterruptedDropTest : public UnreservedWriteTest,
+                            public testing::WithParamInterface<std::tuple<DetachTime, Duration>> {};
+
+TEST_P(InterruptedDropTest, GroupServesIfTheFullReplicaIsLostDuringTheRejoin) {
+  Client& writer = attach(pb::ATTACHMENT_MODE_SHARED);
+  Client& other_writer = attach(pb::ATTACHMENT_MODE_SHARED);
+  ASSERT_EQ(write_bytes(other_writer, 0, make_bytes(1)), ErrorCode::kOk);
   ASSERT_NO_FATAL_FAILURE(send_unreserved_write(writer));
   const auto is_rejoining = [this] {
     const pb::AdminReply volume = show_volume();
     return !std::ranges::all_of(volume.groups(0).replicas(), is_in_sync);
   };
   former_->disk->faults.latency = 5ms;
-  for (int step = 0; step < 10'000 && !is_rejoining(); ++step) simulation_.run_for(1ms);
+  const auto [detach_time, fault_delay] = GetParam();
+  if (detach_time == DetachTime::kBeforeRejoin) start_io(writer.volume->detach());
+  for (int step = 0; step < 100'000 && !is_rejoining(); ++step) simulation_.run_for(100us);
   ASSERT_TRUE(is_rejoining());
+  large_->disk->faults.latency = 5ms;
+  if (detach_time == DetachTime::kInRejoin) start_io(writer.volume->detach());
+  simulation_.run_for(fault_delay);
+  former_->process.pause();
+  simulation_.run_for(500ms);
   former_->shard.reset();
-  EXPECT_EQ(read_bytes(writer, 0), make_bytes(1));
-  EXPECT_EQ(read_refused_range(writer), ErrorCodes());
+  former_->process.resume();
+  ASSERT_EQ(read_bytes(other_writer, 0), make_bytes(1));
+  EXPECT_EQ(read_refused_range(other_writer), ErrorCodes());
 }
+
+INSTANTIATE_TEST_SUITE_P(FaultTimes, InterruptedDropTest,
+                         testing::Combine(testing::Values(DetachTime::kNever, DetachTime::kBeforeRejoin,
+                                                          DetachTime::kInRejoin),
+                                          testing::Values(0ms, 10ms, 30ms, 100ms)));
 
 using KnownIssueOfRefusedWrites = UnreservedWriteTest;
 
@@ -443,6 +500,28 @@ TEST_F(KnownIssueOfRefusedWrites, RangeIsReadableIfThePowerFailsBeforeTheRejoin)
   ASSERT_NO_FATAL_FAILURE(send_unreserved_write(writer));
   simulation_.run_for(500ms);
   ErrorCodes errors = read_after_power_loss_without_mirror(writer);
+  const bool is_readable = errors.erase(ErrorCode::kDataLoss) == 0;
+  EXPECT_EQ(errors, ErrorCodes());
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_readable), "is_readable");
+}
+
+// The write is in flight when the full replacement joins.
+TEST_F(KnownIssueOfRefusedWrites, SalvageAfterAReadInADegradedGroupKeepsTheAcknowledgedContent) {
+  Client& writer = attach(pb::ATTACHMENT_MODE_EXCLUSIVE);
+  ASSERT_EQ(write_bytes(writer, 0, make_bytes(1, 16 * kMib)), ErrorCode::kOk);
+  simulation_.run_for(2s);
+  former_->process.pause();
+  const Bytes data = make_bytes(2, 8 * kBlockSize);
+  std::vector<const PendingStatus*> statuses;
+  for (uint64_t offset_bytes = 0; offset_bytes < kRefusedBytes; offset_bytes += data.size())
+    statuses.push_back(&start_io(writer.volume->write(8 * kMib + offset_bytes, data)));
+  simulation_.run_for(50ms);
+  former_->shard.reset();
+  former_->process.resume();
+  for (const PendingStatus* status : statuses) wait_for(*status);
+  ASSERT_EQ(read_refused_range(writer, 1), ErrorCodes());
+  salvage_without_large_drive();
+  ErrorCodes errors = read_refused_range(writer, 1);
   const bool is_readable = errors.erase(ErrorCode::kDataLoss) == 0;
   EXPECT_EQ(errors, ErrorCodes());
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_readable), "is_readable");

@@ -155,16 +155,27 @@ TEST_F(RefusedWriteHolderTest, RequestsNoRejoinIfTheWriteMayHaveBeenAcknowledged
   EXPECT_FALSE(does_holder_request_rejoin());
 }
 
+TEST_F(RefusedWriteHolderTest, RequestsNoRejoinIfAFenceMayHaveFollowedTheWrite) {
+  activate_epoch({{0}, {1}});
+  EXPECT_FALSE(does_holder_request_rejoin());
+}
+
 using KnownIssueOfFullHolders = RefusedWriteHolderTest;
 
-TEST_F(KnownIssueOfFullHolders, RequestsARejoin) {
+TEST_F(KnownIssueOfFullHolders, BlockIsReadableAfterAFenceBesideAnotherWriter) {
   targets[1]->disks[0]->faults.is_full = true;
   for (uint32_t block = 2 * kFirstMissingBlock;
        call(1, make_write(block, take_version(), 'n')).header.code == ErrorCode::kOk;)
     ++block;
-  const bool is_rejoin_requested = does_holder_request_rejoin();
-  EXPECT_EQ(read_as_client(kFirstMissingBlock), "zero");
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_rejoin_requested), "is_rejoin_requested");
+  if (does_holder_request_rejoin()) {
+    activate_epoch({{0}, {1, record.epoch() + 1}});
+    copy_replica(1);
+  }
+  request_fence_repair();
+  const std::string content = read_as_client(kFirstMissingBlock);
+  const bool is_readable = content == "zero";
+  EXPECT_TRUE(is_readable || content == get_error_name(ErrorCode::kNoSpace)) << content;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_readable), "is_readable");
 }
 
 // Target 0 succeeds the evicted target 2, and the mirror fails. KnownIssueOfSkippedHandover starts from this
