@@ -7,7 +7,7 @@ After a detach beside another writer, or with three copies, reads failed with "n
 
 **Cause.** Only F8 could undo such a write, and it needs two replicas and no remaining writer.
 
-**Fix.** If a repair is still refused after 1 s, the holders rejoin, which drops the write (E5). A fence waits up to 2 s for that, after F8 has had its epoch.
+**Fix.** If a repair is still refused after 1 s, the holders rejoin, which drops the write (E5). A fence waits up to 2 s for that. My first version [could lose data](drop-of-a-fenced-write-needed-its-source.md).
 
 | Option | Result |
 |---|---|
@@ -24,7 +24,7 @@ After a detach beside another writer, or with three copies, reads failed with "n
 **What remains.**
 
 - *A power loss before the rejoin.* The full replica then has no witness, and looks like an image from before a later resend that was acknowledged. A record of its refusal would be in that image too. So the blocks are torn.
-- *A holder without free blocks* may lack writes of its mirror, so that its rejoin would not end. It keeps the write, as does a group with a `syncing` replica.
+- *A holder without free blocks* may lack writes of its mirror, so that its rejoin would not end. It keeps the write, as does a group with a `syncing` replica or a new epoch.
 - *A write in flight when a full replacement joins.* The complete replica cannot tell it from an acknowledged one, so a read returns it. The content before it is then old data, and a salvage without that replica must not return it.
   The group is degraded for all that time, and `--accept-unproven-blocks` returns the earlier content.
 
