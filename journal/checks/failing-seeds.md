@@ -307,3 +307,6 @@ Three seeds failed `continuity`. Each is a known issue that precedes this commit
 - **300005011655:** the same on an exclusive export. A reader's detach is committed at 2.44 s, and no notice reaches the node before the write at 2.56 s.
 
 `test_resend_after_peer_detach.py` is the expected failure for the last two.
+
+**300003005500** with `--destroy-data` fails a discard after 7.2 s. Its host queued it behind a large write that a planned restart held, so it inherited that write's longer wait.
+The daemon cannot see when a blocked client queued a request. `KnownIssueOfHeldInput` is the expected failure.
