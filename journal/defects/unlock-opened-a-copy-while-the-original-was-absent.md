@@ -14,6 +14,7 @@
 **What remains.** Two devices without any id, such as virtual disks without a serial number. In one history a reboot has renumbered the original, which must open without an operator.
 In the other it is absent, and a copy has the new number. Their content and sysfs attributes are equal, and no wait ends that. An expected failure keeps this extent.
 
-**Cost.** A drive that is copied to other hardware on purpose, or whose enclosure reports another id, needs that command once.
+**Cost.** A drive that is copied to other hardware on purpose, or whose enclosure reports another id, needs that command once. So does a disk that gets its first id, as a tester, which is a model,
+has shown: it equals a copy with an id.
 
 **Tests.** `tests/guest/test_encrypted_drive_copies.py`. `test_copies_of_both_mirrors_wait_for_a_confirmation` now accepts its copies first.
