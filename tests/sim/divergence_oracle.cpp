@@ -39,9 +39,10 @@ bool DivergenceOracle::has_missed_fork(GroupId group_id, const DriveImage& image
   const auto has_skipped_epoch = [&](const pb::EpochGap& gap) {
     return Epoch{gap.first_epoch()} <= image.installed_epochs.at(group_id) || !gap.has_recovered_epochs();
   };
+  const uint64_t branch_id = get_first_branch_id(record);
+  const bool is_id_reused = branch_id != 0 && branch_id != image.first_branch_ids.at(group_id);
   const bool was_missed = cluster_.has_forced_recovery &&
-                          (std::ranges::any_of(record.skipped_epochs(), has_skipped_epoch) ||
-                           std::ranges::count(record.branches(), 0U, &pb::GroupBranch::parent_epoch) > 0);
+                          (std::ranges::any_of(record.skipped_epochs(), has_skipped_epoch) || is_id_reused);
   // Otherwise replaced metadata learns the last epoch from the drives, unless one is damaged.
   return (was_missed || oracle_.has_missing_drive(group_id)) &&
          (epoch_ns <= damage_.get_replacement_time_ns() ||

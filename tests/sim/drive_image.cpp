@@ -174,6 +174,7 @@ class Inspection {
       const GroupId group_id{replica.report.group_id()};
       image.installed_epochs[group_id] = Epoch{replica.report.installed_epoch()};
       image.active_epochs[group_id] = Epoch{replica.report.active_record().epoch()};
+      image.first_branch_ids[group_id] = get_first_branch_id(replica.report.active_record());
     }
     RunBuffer content;
     for (const BlockRange& block : blocks) {
@@ -210,6 +211,11 @@ std::optional<Version> DriveImage::find_version(const BlockRange& block) const {
 bool DriveImage::is_intact(const BlockRange& block) const {
   const auto entry = runs.find(block);
   return entry != runs.end() && (entry->second.flags & (kRunDamaged | kRunLost)) == 0;
+}
+
+uint64_t get_first_branch_id(const pb::GroupRecord& record) {
+  const auto branch = std::ranges::find(record.branches(), 0U, &pb::GroupBranch::parent_epoch);
+  return branch == record.branches().end() ? 0 : branch->branch_id();
 }
 
 DriveImage read_drive_image(const Disk& disk, std::span<const BlockRange> blocks,

@@ -23,12 +23,16 @@ struct DriveImage {
   std::map<BlockRange, LostBlock> lost_blocks;
   std::map<GroupId, Epoch> installed_epochs;
   std::map<GroupId, Epoch> active_epochs;
-  std::map<BlockRange, uint64_t> data_offsets;  // Of the blocks with intact data.
+  std::map<GroupId, uint64_t> first_branch_ids;  // See get_first_branch_id().
+  std::map<BlockRange, uint64_t> data_offsets;   // Of the blocks with intact data.
 
   // Empty if the metadata of `block` is unreadable.
   std::optional<Version> find_version(const BlockRange& block) const;
   bool is_intact(const BlockRange& block) const;
 };
+
+// It tells two groups with one id apart. 0 if the record no longer lists the branch that started its group.
+uint64_t get_first_branch_id(const pb::GroupRecord& record);
 
 // These run the production store on a copy of `disk` in a separate simulation, so they take no virtual time.
 // `blocks` are single blocks.

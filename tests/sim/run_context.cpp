@@ -110,6 +110,12 @@ void RunContext::add_fence(const history::FenceEvent& event) {
   spdlog::info("fence reported: volume {}, attachment {}, node '{}'", event.volume_id, event.attachment_id,
                event.node);
   fences_.push_back(event);
+  // No commit removes an attachment that replaced metadata has forgotten.
+  for (auto& [id, attachment] : stored_attachments[event.volume_id]) {
+    const bool is_named = id == event.attachment_id || attachment.node_name == event.node;
+    if (is_named && attachment.listing_ns < event.invoke_ns && event.end_ns == history::kNever)
+      attachment.end_ns = std::min(attachment.end_ns, event.response_ns);
+  }
   if (fence_observer) fence_observer(event);
 }
 
