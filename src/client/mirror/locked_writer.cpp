@@ -117,7 +117,7 @@ Task<Status> LockedWriter::lock_and_read(const EpochContext& context, const Bloc
     TWINBLOCK_CO_RETURN_IF_ERROR(co_await fan_out);
   }
   read.token = fan_out.get_reply(owner).token;
-  co_return co_await resolve_views(context, lock.range, views, read.content);
+  co_return co_await resolve_views(context, lock.range, ReadKind::kGrant, views, read.content);
 }
 
 // Fails with kLockNotHeld if no replica has held the lock throughout.

@@ -251,7 +251,7 @@ Status make_unreadable_error(const BlockRange& range, const BlockRun& run) {
 
 }  // namespace
 
-Task<Status> resolve_views(const EpochContext& context, BlockRange range, ReplicaViews& views,
+Task<Status> resolve_views(const EpochContext& context, BlockRange range, ReadKind kind, ReplicaViews& views,
                            RunBuffer& result) {
   ResolvedParts parts = resolve_parts(views, context.members, range, true);
   if (!needs_repair(parts)) {
@@ -259,6 +259,8 @@ Task<Status> resolve_views(const EpochContext& context, BlockRange range, Replic
     result = std::move(primary->content);
     co_return Status();
   }
+  // An update may be acknowledged on its read, and an agent gives a syncing replica no settled version.
+  if (kind == ReadKind::kGrant) co_return co_await repair_for_read(context, range, views, parts, result);
   if (context.io.get_requester().can_write) {
     const Status status = co_await repair_for_read(context, range, views, parts, result);
     if (status.get_code() != ErrorCode::kReservationConflict) co_return status;
@@ -288,7 +290,7 @@ Task<Status> read_blocks(const EpochContext& context, BlockRange range, ReadKind
     for (ReplicaView& view : views)
       view.mode = view.mode == ReadMode::kData ? view.mode : ReadMode::kUnsettled;
   }
-  Status status = co_await resolve_views(context, range, views, result);
+  Status status = co_await resolve_views(context, range, kind, views, result);
   if (status.get_code() != ErrorCode::kNoSpace || kind == ReadKind::kGrant) [[likely]]
     co_return status;
   if (!context.io.get_requester().can_write) co_return status;  // The agent has tried C6.

@@ -11,7 +11,7 @@ namespace twinblock {
 
 enum class ReadKind : uint8_t {
   kProbed,  // The other replicas report only their unsettled versions.
-  kGrant,   // Before an exclusive partial write: exact versions, and a grant for T6.
+  kGrant,   // Before a partial write: exact versions, and a grant for T6.
 };
 
 // Precondition: `range` has at most kMaxDataBlockCount blocks.
@@ -19,7 +19,7 @@ Task<Status> read_blocks(const EpochContext& context, BlockRange range, ReadKind
 
 // Completes a read whose first fan-out has filled `views`: fetches the highest versions and repairs.
 // While a part awaits a rejoin, it returns kStaleEpoch after a delay, so that the caller repeats the read.
-Task<Status> resolve_views(const EpochContext& context, BlockRange range, ReplicaViews& views,
+Task<Status> resolve_views(const EpochContext& context, BlockRange range, ReadKind kind, ReplicaViews& views,
                            RunBuffer& result);
 
 // See MirrorClient::repair_range.
