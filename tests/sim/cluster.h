@@ -134,7 +134,8 @@ class Cluster {
   // For a healed cluster. If it fails beside such a drive or a nearly full one, it is repeated afterwards.
   Result<pb::AdminReply> create_volume(const std::string& name, uint64_t size_bytes);
   // Reads the metadata directly, which takes no virtual time.
-  std::vector<pb::VolumeState> list_stored_volumes() const;
+  // `unfenced_volume_ids` gets those with an incomplete fence.
+  std::vector<pb::VolumeState> list_stored_volumes(std::set<uint64_t>* unfenced_volume_ids = nullptr) const;
   // Follows the documented procedure: does nothing unless the manager asks for it.
   Task<> recover_metadata(bool allows_missing_targets);
   // Polls the status until `condition` holds. Returns the last status as an error after `timeout`.

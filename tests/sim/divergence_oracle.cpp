@@ -1,8 +1,10 @@
 #include "sim/divergence_oracle.h"
 
 #include <regex>
+#include <sstream>
 
 #include "protocol/group_record.h"
+#include "protocol/volume_layout.h"
 
 namespace twinblock::sim {
 
@@ -86,6 +88,24 @@ std::optional<std::string> DivergenceOracle::choose_replica_to_set_aside(const S
   return fmt::format("{}:{}", match.str(1), match.str(2));
 }
 
+bool DivergenceOracle::may_mix_volumes(const Status& refusal, const pb::RecoverMetadata& request) const {
+  std::set<std::string> names = list_mixed_volume_names(refusal);
+  if (names.empty()) return false;
+  const auto is_set_aside = [&](GroupId id) {
+    return std::ranges::any_of(request.set_aside(), [id](const std::string& entry) {
+      return entry.starts_with(fmt::format("{}:", to_integer(id)));
+    });
+  };
+  const auto explain_volume = [&](const pb::VolumeRecord& volume) {
+    const VolumeLayout layout(volume);
+    if (layout.get_group_ids().size() > 1 && std::ranges::any_of(layout.get_group_ids(), is_set_aside))
+      names.erase(volume.name());
+  };
+  for (const auto& [name, volume] : cluster_.volumes) explain_volume(volume);
+  for (const pb::VolumeState& state : cluster_.list_stored_volumes()) explain_volume(state.volume());
+  return names.empty();
+}
+
 void DivergenceOracle::check_deletions(const std::function<void()>& delete_replicas) {
   // Only the deletion of a diverged replica names the replica's own epoch.
   std::set<std::tuple<std::string, GroupId, Epoch>> unexplained_replicas;
@@ -107,6 +127,17 @@ void DivergenceOracle::check_deletions(const std::function<void()>& delete_repli
   };
   delete_replicas();
   context_.replica_deletion_observer = nullptr;
+}
+
+std::set<std::string> list_mixed_volume_names(const Status& status) {
+  static const std::regex kPattern(": ([^;]+); pass --accept-mixed-volumes");
+  const std::string message(status.get_message());
+  std::smatch match;
+  if (!std::regex_search(message, match, kPattern)) return {};
+  std::set<std::string> names;
+  std::istringstream stream(match[1]);
+  for (std::string name; std::getline(stream >> std::ws, name, ',');) names.insert(name);
+  return names;
 }
 
 bool check_deletion_refusal(RunContext& context, DamageLog& damage, const Status& status) {

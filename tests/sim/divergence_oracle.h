@@ -19,6 +19,9 @@ class DivergenceOracle {
   // If `refusal`, a result of `cluster recover-metadata`, rightly asks for a choice between two histories,
   // returns the value of --set-aside that keeps the served one.
   std::optional<std::string> choose_replica_to_set_aside(const Status& refusal);
+  // Whether `refusal` asks for --accept-mixed-volumes, and each volume that it names has several groups, of
+  // which `request` sets one aside.
+  bool may_mix_volumes(const Status& refusal, const pb::RecoverMetadata& request) const;
 
  private:
   bool has_unprovable_epoch(GroupId group_id, const std::string& target_name);
@@ -30,6 +33,9 @@ class DivergenceOracle {
   LossOracle& oracle_;
   std::map<GroupId, int64_t> last_statement_times_ns_;
 };
+
+// The volumes for which `status` asks for --accept-mixed-volumes.
+std::set<std::string> list_mixed_volume_names(const Status& status);
 
 // Returns whether `status`, a result of `cluster delete-diverged-replicas`, needs --accept-data-loss.
 // Reports a violation if the drives and targets contradict its reason.

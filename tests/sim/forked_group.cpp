@@ -3,9 +3,6 @@
 //
 // The operator's statements are false here, so the fault follows the final reads and uses its own volume.
 // Each write fills the test block with the next generation number.
-#include <regex>
-#include <sstream>
-
 #include "base/checksum.h"
 #include "protocol/volume_layout.h"
 #include "sim/divergence_oracle.h"
@@ -163,15 +160,8 @@ class ForkedGroup final : public Extension {
   // A mixture needs two groups in one volume.
   bool names_only_striped_volumes(const Status& status) {
     record_striped_volumes();
-    static const std::regex kPattern(": ([^;]+); pass --accept-mixed-volumes");
-    const std::string message(status.get_message());
-    std::smatch match;
-    if (!std::regex_search(message, match, kPattern)) return false;
-    std::istringstream names(match[1]);
-    for (std::string name; std::getline(names >> std::ws, name, ',');) {
-      if (!striped_volume_names_.contains(name)) return false;
-    }
-    return true;
+    const std::set<std::string> names = list_mixed_volume_names(status);
+    return !names.empty() && std::ranges::includes(striped_volume_names_, names);
   }
 
   void erase_metadata() {

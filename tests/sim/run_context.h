@@ -58,7 +58,7 @@ struct StoredAttachment {
   std::string node_name;
   std::set<uint64_t> concurrent_ids;  // Of the attachments that one commit has listed beside it.
   int64_t listing_ns = 0;             // Of the last commit that has listed it.
-  int64_t end_ns = history::kNever;   // Of the commit that has removed it, or its reported fence.
+  int64_t end_ns = history::kNever;   // When its fence was stored as complete, or reported.
 };
 
 class RunContext final : public SimulationHooks, public history::Recorder {
