@@ -13,7 +13,7 @@ diverged replicas, because it may be that of the other history. A reservation co
 
 **Rejected.** A wait for all groups would fail every change of a volume during the outage of one group.
 
-**Cost.** One vote for each such change, and two optional fields. The list holds 64 KiB of descriptors. Beyond that the change takes effect, but its command waits for the
+**Cost.** One vote for each such change, and two optional fields. The list holds 16 KiB of descriptors. Beyond that the change takes effect, but its command waits for the
 group and can time out.
 
 **Remainder.** The change is lost if no target that stored it reports, which is what the option accepts. The reply still names the volume, because the recovery cannot tell.

@@ -10,7 +10,8 @@
 versions are in one generation.
 
 **Remainder.** If the record has also passed through an earlier recovery since its last change by this release, the same sequence under a leader of 1.2.0 still loses the
-setting (`KnownIssueOfEarlierLeaders`). Its descriptor then equals that of an outdated record which the first recovery has restored.
+setting (`KnownIssueOfEarlierLeaders`). A reviewer, which is a model, has named a fix that was not built: take the highest state version of each generation first, and compare
+only those by content version.
 
 **Cost.** None.
 

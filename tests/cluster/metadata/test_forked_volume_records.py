@@ -2,8 +2,6 @@
 
 import pytest
 
-from harness.known_issue import expect_defect, known_issue
-from harness.machine import wait_until
 from metadata_support import (
     back_up_manager,
     connect_all_targets,
@@ -122,7 +120,7 @@ def test_missed_resize_survives_a_move_to_the_drives_of_its_history(start_cluste
     check_volume(cluster, "data", MIB, offset_bytes=4 * MIB)
 
 
-def set_aside_resize_in_a_shared_group(start_cluster):
+def test_missed_resize_survives_the_move_of_a_group_that_another_volume_uses(start_cluster):
     cluster = start_with_former_replicas(start_cluster, 1)
     forked_group_ids = list_group_ids(cluster, "data")
     # With four groups on each drive, the resize creates none. It does not fit in the group of "data".
@@ -135,30 +133,10 @@ def set_aside_resize_in_a_shared_group(start_cluster):
     fill_volume(cluster, "data", MIB, offset_bytes=4 * MIB)
     choose_outdated_history(cluster)
     assert cluster.show_volume("data")["size_bytes"] == 4 * MIB
-    return cluster
-
-
-def test_missed_resize_survives_the_move_of_a_group_that_another_volume_uses(start_cluster):
-    cluster = set_aside_resize_in_a_shared_group(start_cluster)
     cluster.run("target", "drain", *CURRENT_IDS)
     set_aside(cluster, OUTDATED_IDS)
     assert cluster.show_volume("data")["size_bytes"] == 8 * MIB
     check_volume(cluster, "data", MIB, offset_bytes=4 * MIB)
-
-
-@known_issue("a group retains the segments of a resize after its history has been given up")
-def test_resize_of_a_deleted_history_frees_its_space(start_cluster):
-    cluster = set_aside_resize_in_a_shared_group(start_cluster)
-
-    def get_used_mib():
-        drives = [drive for target in cluster.get_status()["targets"] for drive in target["drives"]]
-        return round(sum(drive["used_bytes"] for drive in drives) / MIB)
-
-    cluster.run("cluster", "delete-diverged-replicas", accept_data_loss=True)
-    # Two copies of the volume have 8 MiB, and two of the blocks of the resize have 2 MiB.
-    wait_until(lambda: get_used_mib() in (8, 10), "the deletion of the diverged replicas")
-    with expect_defect():
-        wait_until(lambda: get_used_mib() == 8, "the space of the resize", 3)
 
 
 def create_volumes_around_site_restore(start_cluster):

@@ -32,6 +32,15 @@ class FormerReplicaTest : public MirrorFixture {
       if (&target != first && &target != second) EXPECT_OK(change_target(target.name, "DRAIN").get_status());
     }
   }
+  void rebuild_on_second_drive() {
+    add_drive_to_first_target();
+    report_unreadable_block();
+    first->crash();
+    first->drives[0].health = pb::DRIVE_HEALTH_HUNG;
+    first->start();
+    set_copies_completing(true);
+    simulation.run_for(60s);
+  }
 };
 
 TEST_F(FormerReplicaTest, RejoinsOnceBeforeItIsDeleted) {
@@ -78,13 +87,7 @@ TEST_F(FormerReplicaTest, SalvageFromAConfirmedOneKeepsTheReturningCompleteRepli
 }
 
 TEST_F(FormerReplicaTest, DisplacesAMemberOnItsOwnTarget) {
-  add_drive_to_first_target();
-  report_unreadable_block();
-  first->crash();
-  first->drives[0].health = pb::DRIVE_HEALTH_HUNG;
-  first->start();
-  set_copies_completing(true);
-  simulation.run_for(60s);
+  rebuild_on_second_drive();
   ASSERT_TRUE(complete_copies());
   ASSERT_EQ(get_group().replicas(1).drive_uuid(), "new-drive");
   first->drives[0].health = pb::DRIVE_HEALTH_OK;
@@ -100,13 +103,7 @@ class DisplacedReplicaTest : public FormerReplicaTest {
  protected:
   // The first drive of `first` rejoins, repairs nothing, and is displaced by the second.
   DisplacedReplicaTest() {
-    add_drive_to_first_target();
-    report_unreadable_block();
-    first->crash();
-    first->drives[0].health = pb::DRIVE_HEALTH_HUNG;
-    first->start();
-    set_copies_completing(true);
-    simulation.run_for(60s);
+    rebuild_on_second_drive();
     first->drives[0].health = pb::DRIVE_HEALTH_OK;
     set_copies_completing(false);
     simulation.run_for(120s);

@@ -27,6 +27,12 @@ class MissedChangeTest : public RecoveryFixture {
     return show_volume("v").volume().volume();
   }
 
+  static std::string make_large_update() {
+    std::string node_names;
+    for (int index = 0; index < 1024; ++index) node_names += fmt::format("node_names: 'n{:063}' ", index);
+    return "update_volume { name: 'v' allowed_nodes { " + node_names + "} }";
+  }
+
   std::array<std::vector<StubTarget*>, 2> group_targets;
 };
 
@@ -56,9 +62,7 @@ TEST_F(MissedChangeTest, ChangeOutlastsALeaderAndASecondRecovery) {
 
 TEST_F(MissedChangeTest, ChangeThatDoesNotFitInTheTargetListWaitsForTheGroup) {
   start_targets(group_targets[1]);
-  std::string node_names;
-  for (int index = 0; index < 1024; ++index) node_names += fmt::format("node_names: 'n{:063}' ", index);
-  expect_admin("update_volume { name: 'v' allowed_nodes { " + node_names + "} }");
+  expect_admin(make_large_update());
   for (StubTarget* target : group_targets[1]) target->crash();
   simulation.run_for(2s);
   EXPECT_EQ(run_admin("update_volume { name: 'v' is_protected: true }").get_code(), ErrorCode::kTimeout);
@@ -67,6 +71,31 @@ TEST_F(MissedChangeTest, ChangeThatDoesNotFitInTheTargetListWaitsForTheGroup) {
   EXPECT_FALSE(update->has_value());
   start_targets(group_targets[1]);
   EXPECT_TRUE(wait_for_success(update));
+}
+
+TEST_F(MissedChangeTest, TargetListKeepsTheLastDescriptorThatFits) {
+  expect_admin("update_volume { name: 'v' is_protected: true }");
+  EXPECT_EQ(run_admin(make_large_update()).get_code(), ErrorCode::kTimeout);
+  crash_manager(0);
+  start_manager_process(0);
+  simulation.run_for(10s);
+  const pb::TargetList& list = group_targets[0][0]->target_list;
+  EXPECT_LT(list.ByteSizeLong(), 32 << 10);
+  ASSERT_EQ(list.volume_descriptors_size(), 1);
+  EXPECT_TRUE(list.volume_descriptors(0).volume().is_protected());
+}
+
+// M5: that record may derive from an outdated one, and would outrank the current one.
+TEST_F(MissedChangeTest, TargetListOmitsTheFailedChangeOfAnUnprovenVolume) {
+  expect_admin("update_volume { name: 'v' is_protected: true }");
+  recover_without_first_group();
+  EXPECT_EQ(run_admin("update_volume { name: 'v' iops_limit: 1000 }").get_code(), ErrorCode::kTimeout);
+  crash_manager(0);
+  start_manager_process(0);
+  simulation.run_for(10s);
+  const pb::TargetList& list = group_targets[1][0]->target_list;
+  ASSERT_EQ(list.volume_descriptors_size(), 1);
+  EXPECT_EQ(list.volume_descriptors(0).volume().iops_limit(), 0);
 }
 
 TEST_F(MissedChangeTest, TargetListDropsTheDescriptorOnceAllGroupsHaveIt) {

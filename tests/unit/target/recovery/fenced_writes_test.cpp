@@ -54,15 +54,17 @@ class FencedWriteTest : public RecoveryTest {
     return read_blocks(destination_index, {0, 1});
   }
 
-  // The write has reached target 0, and a repair brings it to target 1.
   void repair_mirror(uint32_t block, Version version, char fill) {
     RawRequest repair = make_write(block, version, fill);
-    write({0}, repair, false);
     repair.header.opcode = Opcode::kRepairWrite;
     ASSERT_EQ(call(1, repair).header.code, ErrorCode::kOk);
   }
   void repair_other_blocks(uint32_t block_count) {
-    for (uint32_t block = 5; block < 5 + block_count; ++block) repair_mirror(block, take_version(), 'r');
+    for (uint32_t block = 5; block < 5 + block_count; ++block) {
+      const Version version = take_version();
+      write({0}, make_write(block, version, 'r'), false);
+      repair_mirror(block, version, 'r');
+    }
   }
 
   Version lower_version;
@@ -86,9 +88,7 @@ TEST_F(FencedWriteTest, BlockInWhichItHasSupersededAnAcknowledgedWriteIsLost) {
 }
 
 TEST_F(FencedWriteTest, BlocksAreLostIfARepairHasBroughtItToTheMirror) {
-  RawRequest repair = make_write(0, fenced_version, 'f');
-  repair.header.opcode = Opcode::kRepairWrite;
-  ASSERT_EQ(call(1, repair).header.code, ErrorCode::kOk);
+  repair_mirror(0, fenced_version, 'f');
   fence_writers();
   EXPECT_THAT(salvage_blocks(), ElementsAre("lost", "lost"));
 }
@@ -100,9 +100,7 @@ TEST_F(FencedWriteTest, RepairsOfLaterWritesToOtherBlocksLoseNothing) {
 }
 
 TEST_F(FencedWriteTest, BlocksAreLostIfTheirRepairHasLeftTheList) {
-  RawRequest repair = make_write(0, fenced_version, 'f');
-  repair.header.opcode = Opcode::kRepairWrite;
-  ASSERT_EQ(call(1, repair).header.code, ErrorCode::kOk);
+  repair_mirror(0, fenced_version, 'f');
   repair_other_blocks(256);
   fence_writers();
   EXPECT_THAT(salvage_blocks(), ElementsAre("lost", "lost"));
