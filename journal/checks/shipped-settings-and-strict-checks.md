@@ -51,6 +51,29 @@ requests and expects `torn` and then the previous content for 100 seeds. A secon
 
 The earlier [`failover` run](independent-check.md#a-paused-client-that-had-exited) stays untraced, because its files are gone.
 
+## Later changes
+
+| Gap | Change | Evidence |
+|---|---|---|
+| Half of the seeds reserved no space (C7), so only a quarter had all defaults. | A seed with the other defaults reserves space too. | Of 2,307 seeds, 74% to 75% have each default. |
+| The excuse for reads that fail with "no space" covered all seeds. | In version 2 it needs nodes without reservations, or a damaged copy. | With too small drives, 24 of 582 seeds without reservations used it, and none of 1,725 with them. Without the excuse, one of the first 93 fails. |
+| No converted block was overwritten. | Copies of drives are overwritten until a power loss. | A mutation that frees the neighbour of an overwritten block of the earlier log fails 17 of 400 seeds, all in the check `conversion`. |
+| Every group starts with a branch, so a forced recovery excused any diverged replica. | The first branches must differ. | A reviewer, which is a model, found this and the next by reading. No mutation was run. |
+| An attachment that replaced metadata had forgotten excused failed resends for ever. | Until its fence is reported | |
+
+The nodes without reservations differ from today's only in that, and targets treat them as they treat those of earlier releases. No seed mixes both kinds of node.
+G3 still skips an unrepaired volume in every seed.
+
+### Two histories after a forced recovery
+
+In N = 6020074, the complete replica lost power just before it activated epoch 2, which its new `syncing` mirror did activate. A forced recovery missed that mirror, and continued epoch 1.
+The next recovery asked for `--set-aside`. Seed 225200006560 D, of a later build, is reported to have the same cause.
+
+That request is right if the mirror has a write of epoch 2. The drives are then the same whether the complete replica never activated it, or acknowledged the write and was restored from an image: its
+reboot has ended its witness. The mirror may have no such write, which no report tells. That wait could be avoided, but it follows the operator's false statement that the target was lost, and destroys nothing.
+
+This is a new accepted outcome. It needs a forced recovery, a skipped epoch that is active on that replica, and a power loss of each `in_sync` member. The history check still covers every block.
+
 ## Failing seeds
 
 `D` stands for `--destroy-data`. Each change to the product or the faults gives a seed another run.
@@ -68,7 +91,8 @@ The earlier [`failover` run](independent-check.md#a-paused-client-that-had-exite
 | N = 4016789 | L9 | Mistake of the new check. A drive was 98% full, probably with the volume that the previous check had just deleted, so no volume could be created. | The creation is repeated once no drive is nearly full. |
 | N = 6500953 D, 6020256 | continuity | Mistake of the new check. Two other attachments were writing, but it took their absence from replaced metadata for their end. | Only a commit that removes an attachment ends it. Not replayed: the runs had changed. |
 | N = 6013752 | determinism | Product bug. A daemon serialized a map of its node record in an order that depended on addresses. | Fixed by a deterministic serialization; not replayed. |
-| N = 6020074 | healing | After a forced recovery, the next one asked for `--set-aside` for a group with two histories. The simulated operator cannot choose one. Whether both had writes is not traced. | open at 5868a084 |
+| N = 6020074 | healing | After a forced recovery, the next one asked for `--set-aside` for a group with two histories. The simulated operator could not choose one. | [Traced](#two-histories-after-a-forced-recovery); passes at 5868a084 with that choice. |
+| N = 535001568 D | healing | Mistake of the new check. A deletion of diverged replicas was rightly refused during a salvage, whose sources the check took for complete replicas. | The operator repeats the command without the flag, and it must then succeed. Passes at 5868a084 with that. |
 | N = 6510992 D | G4 | Product bug, a loss. Two blocks rotted on the only `in_sync` replica. A former replica rejoined, could not repair the first, and was displaced by another drive of its target. That copy found the second block damaged. The manager then deleted the former replica, which had not read its own copy. By the code, it had been marked as superfluous. | open at 5868a084 |
 
 ## Batches
@@ -79,3 +103,5 @@ The earlier [`failover` run](independent-check.md#a-paused-client-that-had-exite
 | 21fdea18, with the checks above | 39,053 | 15,567 | None |
 | c9257e35 | 32,610 | 14,374 | 3 |
 | 5868a084, with the second form of the checks | 40,781 | 13,954 | 6 |
+| 6ea2e36a | 137,024 | 40,310 | [6](failing-seeds.md#other-failures-at-6ea2e36a) |
+| Development builds up to 5d95eaae, with the later changes | 19,592 | 4,809 | None |
