@@ -1,6 +1,6 @@
 # Checked exclusions
 
-Two models that wrote none of these arguments reviewed them by reading the code, the manual and the journal: one at a3f750fd, and one the open rows at 6ea2e36a.
+Two models that wrote none of these arguments reviewed them by reading the code, the manual and the journal: one at a3f750fd, and one the open rows at 181990f8.
 They ran only the check of the nearly full pool. "Fixed" means that the fix is recorded and names that test. A **bug** is open, and belongs in the known issues.
 
 A case has no fix only if a faulty and a harmless history look the same to every process, and no error, wait or earlier record serves. Cost is no argument.
@@ -22,7 +22,7 @@ Two premises hold throughout: a power loss from which all replicas return needs 
 | A drive loses the completed write of its last record, and the mirror's copy and all witnesses are lost | No fix exists | That is a restore by one commit, as in the first row. A second record could be lost in the same way. |
 | The metadata and all targets that it lists are restored, and later targets are absent | No fix exists | It equals a power loss before those targets were added, so nobody is known to wait for. |
 | Machines return from images with their memory, and a group id is issued again | Fixed | `MemoryRestoreTest.GroupsWithOneIdHaveDiverged` |
-| The same for a volume id | **Bug** | No argument is recorded. The manager cannot see the restore, but an id need not be a count: the fix above takes the time. |
+| The same for a volume id | **Bug** | A random identifier in each record would serve, as the [entry](../defects/restore-with-memory-reissued-a-group-id-unnoticed.md) says. |
 | Clones have the addresses and hardware ids of all partitioned originals | No fix exists | It equals a reboot of the originals. Stopping the originals needs a clock. |
 | A queued write of a dead host reaches a moved file, or a device without persistent reservations | No fix exists | Only the device can refuse a submitted write, and no wait bounds it. It damages one copy. |
 | The same on a device with persistent reservations | **Bug** | A reservation would serve. The [entry](../defects/queued-write-reached-a-moved-device.md) gives only its costs, and no fix was tried. |
@@ -32,13 +32,14 @@ Two premises hold throughout: a power loss from which all replicas return needs 
 | A corrupt, half-written block is torn after a restart of its holder | Fixed | `HalfWriteTest.ReturnedMirrorDisprovesACorruptWriteAfterARestartOfItsHolder` |
 | The same if the holder has no witness | No fix exists | It equals an image of the holder from before a read returned the write. The holder's record is in that image, and one at the manager would make that read need a manager. The read fails, and an acceptance returns the previous content. |
 | The same after over 64 ranges | **Bug** | A longer list serves, as the [entry](../defects/restart-tore-a-block-with-an-unread-corrupt-write.md) says. |
-| A displaced former replica is deleted although it has an unreadable block | **Bug** | The manager compares only the number of such blocks. Their identity would serve. |
+| A displaced former replica is deleted although it has an unreadable block | Fixed | `DisplacedReplicaTest`. A target of an earlier release reports only the number of such blocks. |
 | `drive unlock` opens a copy, and neither device has a hardware id | No fix exists for a current copy | It equals the original after a reboot has renumbered it, which needs no operator. An outdated copy differs from that, so a counter beside the key would serve, and that part is a **bug**. |
 | The hosts of all copies lose power and one never returns, or a majority of the targets is absent | No fix exists | The others equal images from before the absent one took part in later writes. They wait, so no answer is wrong. |
 | A merge of full replicas leaves one copy with health `ok` | Fixed | `FullMirrorsMergeTest.BothReportTheirMissingDataAndRestoreItOnceItFits` |
 | A full drive refuses a write, and a read, power loss or salvage then loses the block | Fixed for a reserved write | `RefusedWriteTest.SalvageAfterAReadKeepsTheAcknowledgedContent`, `UnreservedWriteTest` |
 | The same for a write without a reservation, whose holder cannot drop it | **Bug** | Once the write is sent, the [arguments](../defects/unreserved-write-stayed-on-its-holders.md) for a power loss and for a joining replacement hold: the write may have been acknowledged. But a window of only allocated space would prevent the case of a full file system, and a full holder has no argument. |
 | Overwrites fail after a target has died in a nearly full pool | No fix exists | Two copies of the overwritten data [exceed the remaining drives](full-drives.md), and a refusal of the first writes would fail IO with no fault. It needs overcommit or a second loss. The rebuild does not widen it: in that test's pool, overwrites of 8 MiB succeeded after the rebuild had stopped for lack of space. |
+| The same while that target only restarts | Fixed, and a **bug** in part | `FullReplacementTest`. The timeout ends any wait, but shared partial writes do not wait at all. |
 | The keys of the drives with all copies are lost | Outside the promises | It is the loss of all those targets. |
 
 ## Front ends and the library
@@ -77,6 +78,7 @@ Two premises hold throughout: a power loss from which all replicas return needs 
 |---|---|---|
 | A salvage marks the intact content below a fenced write as lost | Fixed | `HalfWriteTest.SalvageKeepsTheContentBelowAFencedWrite` |
 | The same for a discard, or beyond the limits of that proof | **Bug** | The [entry](../defects/salvage-lost-the-content-below-a-fenced-write.md) names a record that would serve for each case, except where the acknowledged data itself is gone. An acceptance returns the content. |
+| A salvage loses blocks after a replacement has rejoined over 16 times | **Bug** | A longer list of intervals serves. An acceptance returns the content. |
 | `--accept-unproven-blocks` skips an acknowledged write that it has | Fixed | `HalfWriteTest.AcceptanceSelectsAWriteWhoseResendWasAcknowledged` |
 | It returns old data, zeros or a fenced write | Operator's acceptance | The write that would decide is on no remaining drive, and the default is a read error. |
 | `--accept-total-loss`, `--assume-lost`, or the removal of a needed target | Operator's acceptance | Each states that a source will not return. The salvage keeps the versions that it reaches. |
@@ -85,7 +87,10 @@ Two premises hold throughout: a power loss from which all replicas return needs 
 | The same with a true one, after a drive has lost its last commit and its mirror is absent | Operator's acceptance | The command gives up the only other copy, and the remaining drive equals one after a power loss. A returned mirror is kept until a second command. |
 | `--accept-unproven-groups` | Operator's acceptance | The default waits, and a node's later epoch needs `--accept-data-loss` too. |
 | `--accept-torn-blocks` | Operator's acceptance | The default is a read error. It covers all volumes, whose blocks `volume verify` lists. |
-| `--allow-missing-targets` loses a setting | Operator's acceptance, and a **bug** in part | The default waits, and the reply names the volume. But with a majority of the targets present, a record on a majority would serve. |
+| `--allow-missing-targets` loses a setting that a group has missed | Fixed | `MissedChangeTest` |
+| It loses one that no reporting target has stored | Operator's acceptance | The default waits, and the reply names the volume. |
+| A second recovery undoes a setting that an earlier release has restored | **Bug** | Both descriptors are of one generation, in which the state version orders them. |
+| A complete recovery after a forced one asks for `--set-aside`, although only one history has served | No fix exists if the missed replica has a write of the skipped epoch | The [other member equals an image](shipped-settings-and-strict-checks.md#two-histories-after-a-forced-recovery) from before it acknowledged that write. Without such a write the wait is needless, so that part is a **bug**. |
 | A late HTTP retry runs again | Fixed | `test_http_deletion_with_a_key_requires_a_volume_id`, `LateRetryTest.DeletionUndoesNoUndeleteAfterManyRenames`. A retry of `/v1/recover-metadata` after a second loss still needs `Target-Set-Id`. |
 | `--set-aside`, `--accept-mixed-volumes`, `delete-diverged-replicas` | Operator's acceptance | Both histories have acknowledged writes, and the default keeps both. |
 | A forced format erases an unknown volume | Fixed | `test_unreadable_drive_is_not_formatted_while_the_metadata_may_lack_volumes` |
@@ -111,7 +116,7 @@ Two premises hold throughout: a power loss from which all replicas return needs 
 | A paused holder loses its lock, and its request can fail | Outside the promises | A failed write may have either outcome. One needless error is fixed: `LockRevocationTest.SupersededWriteOfARevokedHolderSucceeds`. |
 | A provisioner can lift a protection | Outside the promises | An administrator issues that role, which cannot delete. |
 | New volumes have 4,096-byte sectors | Outside the promises | It keeps blocks atomic. |
-| Six new known issues: a failure after 19.5 s, ublk handshake timeouts, two waits after damage, a refused recovery, and a relay's `EIO` after the upgrade | **Bug** | The first five have no argument. Those that are still open are in the known issues. The last is the safe reading of a possible resend. |
+| Six new known issues: a failure after 19.5 s, ublk handshake timeouts, two waits after damage, a refused recovery, and a relay's `EIO` after the upgrade | **Bug** | The first five have no argument. The refused recovery is fixed, the failure after 19.5 s was [not reproduced](../defects/write-failed-after-two-timeouts-across-a-restart.md), and the waits are known issues. The last is the safe reading of a possible resend. |
 | Two commit options return old data | Fixed | See above. |
 | A detach does not wait for the requests of queues | Fixed | `ClientQueueTest.DetachDuringAnOutageEndsTheWriteOfAQueue`. A busy close, the fence of an unpolled queue and the request count are outside the promises. |
 | `--io-timeout` lets IO wait without a limit | Operator's acceptance | It is the purpose of the option. |

@@ -1,22 +1,33 @@
 # Review of changed fault tests
 
-A model that wrote none of these changes read each changed or deleted assertion, limit, workload and oracle in `tests/` from 1102b08e to 6ea2e36a, except those of
+A model that wrote none of these changes read each changed or deleted assertion, limit, workload and oracle in `tests/` from 1102b08e to 181990f8, except those of
 [the earlier review](review-of-strict-checks.md). It ran none of these tests, no simulator seed and no mutation, so "fails without the fix" is their authors' statement.
 
-## Weaker, or not strict enough
+## Weaker, and still open
 
-| Check | Gap | What to assert | State |
-|---|---|---|---|
-| `test_steady_sector_writes.py` | 74ba8605 deleted it 11 minutes after f89391f3 had added it, and gives no reason. | Restore it. | Open |
-| The simulator's excuse for a diverged replica (80d5378d) | It takes a branch without a parent for a reused group id. Since 46724757 every group has one, so a forced recovery again excuses every group. | Compare the ids of the first branches. | Open |
-| Its excuse for a failed resend (ffb1bf75) | An attachment that replaced metadata has forgotten counts as a reader for the rest of the run. That is still stricter than at 1102b08e. | End it with its fence or its node. | Open |
-| `RestoredMembersTakeItsResentWrite`, `SalvageKeepsTheContentBelowAFencedWrite`, `ReturnedMirrorDisprovesACorruptWriteAfterARestartOfItsHolder` | These former expected failures exclude only their old symptom. The first passes on a read error, and the others on wrong data. | The block's content. | Open |
-| `DeletionUndoesNoUndeleteAfterManyRenames`, `test_io_after_a_crash_without_a_manager_ends_within_its_timeout` | Likewise: any error, or any reply, passes. | The volume exists; the reply is `EIO`. | Open |
-| `test_io_of_devices_times_out_after_a_crash_until_a_manager_returns` | It has no bound on the time of the error. | Both bounds. | Open |
-| `CopyFromAMirrorWaitsForSpaceAndFreesNoKeptBlock` | In its successors the copy always fits, so no test has a full file system refuse one. | The former test, with the reserve used up. | Open |
-| `RecordsBeyondAZeroedHeaderNeverReturn` | For format 4 it ends at the new refusal, so its property is untested there. | The rest, on an image that still opens. | Open |
-| `KnownIssueOfSlowWrites` | Any error counts. | `kTimeout` | Open |
-| `KnownIssueOfFullHolders` | It expects an internal request, and its read succeeds. | The failed read, or the differing copies. | Open |
+| Check | Gap | What to assert |
+|---|---|---|
+| The simulator's creation of a volume (2eee1c6a) | After any exclusion of a target in the run, it repeats a failed creation. That hides a race of the product: placement follows the healthy status by up to 100 ms. | That the first creation succeeds. |
+| Its operator passes `--set-aside` (f13f68c9) | That refusal was a violation. The [argument](shipped-settings-and-strict-checks.md#two-histories-after-a-forced-recovery) holds only if the replica has a write of the skipped epoch, which the oracle does not test. | That its image has such a version. |
+| The fault point `target_keeps_refused_writes` | It disables the drop of refused writes in half of all seeds, also in those with the default settings. It excuses nothing, but halves their coverage. | The drop in each seed with all defaults. |
+
+## Weaker or not strict enough, and since corrected
+
+The reviewer read each correction.
+
+| Check | Gap | Correction |
+|---|---|---|
+| `test_steady_sector_writes.py` | 74ba8605 deleted it 11 minutes after f89391f3 had added it, and gives no reason. | It is restored. |
+| The simulator's excuse for a diverged replica (80d5378d) | It takes a branch without a parent for a reused group id. Since 46724757 every group has one, so a forced recovery again excuses every group. | It compares the ids of the first branches. |
+| Its excuse for a failed resend (ffb1bf75) | An attachment that replaced metadata has forgotten counts as a reader for the rest of the run. That is still stricter than at 1102b08e. | It ends with its reported fence. |
+| `RestoredMembersTakeItsResentWrite`, `SalvageKeepsTheContentBelowAFencedWrite`, `ReturnedMirrorDisprovesACorruptWriteAfterARestartOfItsHolder` | These former expected failures exclude only their old symptom. The first passes on a read error, and the others on wrong data. | The block's content. |
+| `DeletionUndoesNoUndeleteAfterManyRenames`, `test_io_after_a_crash_without_a_manager_ends_within_its_timeout` | Likewise: any error, or any reply, passes. | The volume exists; the reply is `EIO`. |
+| `test_io_of_devices_times_out_after_a_crash_until_a_manager_returns` | It has no bound on the time of the error. | Both bounds. |
+| `CopyFromAMirrorWaitsForSpaceAndFreesNoKeptBlock` | In its successors the copy always fits, so no test has a full file system refuse one. | The former test, with the reserve used up. |
+| `RecordsBeyondAZeroedHeaderNeverReturn` | For format 4 it ends at the new refusal, so its property is untested there. | The rest, on an image that still opens. |
+| `KnownIssueOfSlowWrites` | Any error counts. | `kTimeout` |
+| The simulated operator's `--accept-mixed-volumes` (f13f68c9) | It passed that flag on any request. | Each named volume must have several groups, of which one is set aside. |
+| `KnownIssueOfFullHolders` | It expects an internal request, and its read succeeds. | The read that fails with "no space". |
 
 ## As strict
 
@@ -38,4 +49,9 @@ A model that wrote none of these changes read each changed or deleted assertion,
 | The expected failures of slow etcd, an `nbd-device` resize, an NVMe disconnect, a partition scan, a full XFS and an upgrade on a full drive | They were not strict, and now are. Each forces its trigger, and no limit is wider. |
 | `test_paused_target_stops_writing_after_a_confirmed_move` | It first waits for the writes of the other target. The comparison is unchanged. |
 | `HiddenPauseMeterTest` | It asserted a guess, and now the exact pause for three jumps of the clock. |
+| An attachment excuses a failed resend until its fence is complete (2eee1c6a) | That is longer than before, and right: it can read until then. |
+| The simulated operator accepts a group after an unused epoch, and repeats a deletion after a salvage (f13f68c9) | The first gives up fewer blocks, which the history check then covers. The second must succeed without the flag. |
+| `TlsRecordCipherTest`, `TlsRecordTest` | The same records are refused, with another code. |
+| `test_recovery_without_a_formatted_drive_does_not_advise_to_start_its_running_target`, `lose_pages_with_different_ranges`, two cases of `VolumeIdentityTest`, and `KnownIssueOfFencedWrites` | A fix removed the state that each needs, so the set-up reaches it another way. The assertions stay, and new tests have the former set-ups. |
+| `InterruptedDropTest` | It has the former assertions for twelve fault times instead of one, on a shared volume. |
 | Other former expected failures | Their assertions are unchanged, outside the expectation. |
