@@ -70,9 +70,10 @@ In N = 6020074, the complete replica lost power just before it activated epoch 2
 The next recovery asked for `--set-aside`. Seed 225200006560 D, of a later build, is reported to have the same cause.
 
 That request is right if the mirror has a write of epoch 2. The drives are then the same whether the complete replica never activated it, or acknowledged the write and was restored from an image: its
-reboot has ended its witness. The mirror may have no such write, which no report tells. That wait could be avoided, but it follows the operator's false statement that the target was lost, and destroys nothing.
+reboot has ended its witness. In this seed the mirror has no such write, so the wait is [a bug](../defects/missed-replica-without-a-write-needed-a-choice.md).
 
-This is a new accepted outcome. It needs a forced recovery, a skipped epoch that is active on that replica, and a power loss of each `in_sync` member. The history check still covers every block.
+The right request is a new accepted outcome. It needs a forced recovery, a version of the skipped epoch on that replica, and a power loss of each `in_sync` member. No seed has shown it yet.
+My first form omitted the version, and so excused this seed; a reviewer, which is a model, rejected that.
 
 ## Failing seeds
 
@@ -91,7 +92,7 @@ This is a new accepted outcome. It needs a forced recovery, a skipped epoch that
 | N = 4016789 | L9 | Mistake of the new check. A drive was 98% full, probably with the volume that the previous check had just deleted, so no volume could be created. | The creation is repeated once no drive is nearly full. |
 | N = 6500953 D, 6020256 | continuity | Mistake of the new check. Two other attachments were writing, but it took their absence from replaced metadata for their end. | Only a commit that removes an attachment ends it. Not replayed: the runs had changed. |
 | N = 6013752 | determinism | Product bug. A daemon serialized a map of its node record in an order that depended on addresses. | Fixed by a deterministic serialization; not replayed. |
-| N = 6020074 | healing | After a forced recovery, the next one asked for `--set-aside` for a group with two histories. The simulated operator could not choose one. | [Traced](#two-histories-after-a-forced-recovery); passes at 5868a084 with that choice. |
+| N = 6020074 | healing | After a forced recovery, the next one asked for `--set-aside` for a group with two histories. The simulated operator could not choose one. | [Traced](#two-histories-after-a-forced-recovery): a product bug, which is open. It loses nothing. |
 | N = 535001568 D | healing | Mistake of the new check. A deletion of diverged replicas was rightly refused during a salvage, whose sources the check took for complete replicas. | The operator repeats the command without the flag, and it must then succeed. Passes at 5868a084 with that. |
 | N = 6510992 D | G4 | Product bug, a loss. Two blocks rotted on the only `in_sync` replica. A former replica rejoined, could not repair the first, and was displaced by another drive of its target. That copy found the second block damaged. The manager then deleted the former replica, which had not read its own copy. By the code, it had been marked as superfluous. | open at 5868a084 |
 

@@ -73,7 +73,11 @@ bool DivergenceOracle::has_unprovable_epoch(GroupId group_id, const std::string&
            const auto skips_record = [&](const pb::EpochGap& gap) {
              return gap.first_epoch() <= record.epoch() && record.epoch() <= gap.last_epoch();
            };
+           const auto is_applied_in_record = [&](const auto& entry) {
+             return entry.first.segment.group_id == group_id && entry.second.applied_epoch == record.epoch();
+           };
            return std::ranges::any_of(last_record.skipped_epochs(), skips_record) &&
+                  std::ranges::any_of(damage_.get_image(*disk).runs, is_applied_in_record) &&
                   std::ranges::all_of(record.replicas(), lacks_witness);
          });
 }

@@ -1,4 +1,4 @@
-// C5 for a node that has heard of an epoch that no replica has activated.
+// A metadata recovery beside an epoch that a member has never activated.
 #include <gtest/gtest-spi.h>
 
 #include "manager/metadata.pb.h"
@@ -16,13 +16,22 @@ class KnownIssueOfUnusedEpochs : public ClientTest {
     co_return (co_await admin_connection_->call_admin(request, administrator_.get_time() + 5s)).get_status();
   }
 
+  pb::StoredGroup get_stored_group() const {
+    pb::StoredGroup group;
+    EXPECT_TRUE(group.ParseFromString(metadata_.content.at("group/1")));
+    return group;
+  }
+
   bool wait_for_proposal(uint32_t epoch) {
-    const auto is_proposed = [&] {
-      pb::StoredGroup group;
-      return group.ParseFromString(metadata_.content.lower_bound("group/")->second) &&
-             group.last_epoch() >= epoch;
-    };
-    return simulation_.run_until(is_proposed, 5s);
+    return simulation_.run_until([&] { return get_stored_group().last_epoch() >= epoch; }, 5s);
+  }
+
+  Status recover_metadata(bool allows_missing_targets) {
+    simulation_.run_for(10s);
+    pb::AdminRequest request;
+    request.mutable_recover_metadata()->set_allow_missing_targets(allows_missing_targets);
+    return simulation_.run_task(admin_connection_->call_admin(request, administrator_.get_time() + 30s))
+        .get_status();
   }
 };
 
@@ -51,10 +60,7 @@ TEST_F(KnownIssueOfUnusedEpochs, AttachmentReadsAfterARecoveryHasSkippedIt) {
   start_target(survivor);
   metadata_.content.clear();
   restart_manager();
-  simulation_.run_for(10s);
-  pb::AdminRequest request;
-  request.mutable_recover_metadata();
-  run_admin(request);
+  ASSERT_TRUE(recover_metadata(false).is_ok());
   wait_until_healthy();
 
   Bytes data(kBlockSize);
@@ -63,6 +69,36 @@ TEST_F(KnownIssueOfUnusedEpochs, AttachmentReadsAfterARecoveryHasSkippedIt) {
   ASSERT_TRUE(simulation_.run_task(client.volume->detach()).is_ok());
   ASSERT_TRUE(read_bytes(attach(pb::ATTACHMENT_MODE_EXCLUSIVE), 0) == make_bytes(1));
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(code, ErrorCode::kOk), "code");
+}
+
+TEST_F(KnownIssueOfUnusedEpochs, MissedReplicaWithoutAWriteIsNoSecondHistory) {
+  Target& survivor = get_replica_target(0);
+  Target& mirror = get_replica_target(1);
+  mirror.shard.reset();
+  ASSERT_TRUE(simulation_.run_until([&] { return get_stored_group().active().epoch() == 2; }, 5s));
+  survivor.shard.reset();  // Only the replacement activates that epoch.
+  simulation_.run_for(500ms);
+  manager_.reset();
+  for (Target& target : targets_) target.shard.reset();
+
+  metadata_.content.clear();
+  restart_manager();
+  for (Target* target : {&survivor, &mirror}) start_target(*target);
+  ASSERT_TRUE(recover_metadata(true).is_ok());
+  simulation_.run_for(5s);
+  pb::AdminRequest request;
+  request.mutable_confirm_metadata()->set_accept_unproven_groups(true);
+  run_admin(request);
+  simulation_.run_for(70s);
+  ASSERT_GT(get_stored_group().active().epoch(), 2);
+
+  for (Target& target : targets_) {
+    if (target.shard == nullptr) start_target(target);
+  }
+  const Status status = recover_metadata(false);
+  const bool asks_for_choice = status.get_message().find("two histories") != std::string::npos;
+  ASSERT_TRUE(status.is_ok() || asks_for_choice) << status.get_message();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(asks_for_choice), "asks_for_choice");
 }
 
 }  // namespace
