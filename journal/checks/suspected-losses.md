@@ -27,7 +27,7 @@ and [the advice for a reader](../defects/advice-for-a-revoked-reader-granted-wri
 | A read through an agent gives a `syncing` replica no settled version | A unit test with a lost lock and a reservation | **A bug, now fixed.** The patch's three other defects were not run again; a tester had found no counterpart without snapshots. |
 | `serve` replays a fenced write after its socket was deleted, or after a crash in a planned restart | The tester's script with QEMU: the socket deleted, the state deleted too, and crashes 0 to 30 ms into a restart | All seven runs kept the other node's write. |
 | A third copy differed during a rebalance | Three recorded runs of 30 s, with 564 commands that drain, rebalance or change the copy count, and 295 runs of `volume verify` | No block differed, and the histories are valid. The script still exits 1, because `volume verify` now fails for an incomplete copy. |
-| A recorder logged no fence; a paused client had exited | That test, 22 times. The `failover` scenario was **not run.** | All passed. Both causes stay unknown. |
+| A recorder logged no fence; a paused client had exited | That test, 25 times. The `failover` scenario, once. | All passed. Both causes stay unknown. |
 | A fork during the first handshake hangs | A tester's load of exits and forks, 48 runs | No hang. It had needed an added sleep to fail, so this proves little. |
 | ublk's quiesce work cancels the next daemon's commands | `test_ublk_recovery.py` with 120 restarts of three devices | No hang. The window was not forced, and stays only narrowed. |
 | A power loss with 4,096-byte physical and 512-byte logical sectors | Such a virtual disk in a guest, under small writes and a kill | The write unit is 4,096, 512 is refused, and the written sectors are a multiple of 8. **No power was cut.** |
