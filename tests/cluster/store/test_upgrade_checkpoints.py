@@ -158,6 +158,5 @@ def test_serving_cluster_upgrades_despite_crashes_in_the_first_checkpoints(
             cluster.start()
             if process_id.startswith("target"):
                 crash_in_checkpoints(cluster, [process_id])
-                cluster.run("target", "resume", process_id)  # Ends the quarantine after its crashes.
             cluster.wait_until_healthy()
         wait_for_highest_feature_level(cluster)

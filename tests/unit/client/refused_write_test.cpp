@@ -379,15 +379,19 @@ TEST_F(PausedReservationTest, WritesSucceedOrGetNoSpaceBeforeAReservationExpires
 // Another file fills the file system under one mirror just before a write, which so has no reservation.
 class UnreservedWriteTest : public RefusedWriteTest {
  protected:
+  // Leaves former_ paused.
+  std::vector<const PendingStatus*> start_writes_without_mirror(Client& writer) {
+    former_->process.pause();
+    std::vector<const PendingStatus*> statuses;
+    for (uint64_t offset_bytes = 0; offset_bytes < kRefusedBytes; offset_bytes += data_.size())
+      statuses.push_back(&start_io(writer.volume->write(8 * kMib + offset_bytes, data_)));
+    simulation_.run_for(50ms);
+    return statuses;
+  }
   void send_unreserved_write(Client& writer) {
     ASSERT_EQ(write_bytes(writer, 0, make_bytes(1)), ErrorCode::kOk);
     former_->disk->faults.is_full = true;
-    former_->process.pause();
-    const Bytes data = make_bytes(2, 8 * kBlockSize);
-    std::vector<const PendingStatus*> statuses;
-    for (uint64_t offset_bytes = 0; offset_bytes < kRefusedBytes; offset_bytes += data.size())
-      statuses.push_back(&start_io(writer.volume->write(8 * kMib + offset_bytes, data)));
-    simulation_.run_for(50ms);
+    const std::vector<const PendingStatus*> statuses = start_writes_without_mirror(writer);
     former_->process.resume();
     ErrorCodes results;
     for (const PendingStatus* status : statuses) results.insert(wait_for(*status));
@@ -413,6 +417,8 @@ class UnreservedWriteTest : public RefusedWriteTest {
     const pb::AdminReply volume = show_volume(name);
     EXPECT_TRUE(std::ranges::all_of(volume.groups(0).replicas(), is_in_sync));
   }
+
+  const Bytes data_ = make_bytes(2, 8 * kBlockSize);
 };
 
 TEST_F(UnreservedWriteTest, RangeIsReadableAfterADetachBesideAnotherWriter) {
@@ -510,12 +516,7 @@ TEST_F(KnownIssueOfRefusedWrites, SalvageAfterAReadInADegradedGroupKeepsTheAckno
   Client& writer = attach(pb::ATTACHMENT_MODE_EXCLUSIVE);
   ASSERT_EQ(write_bytes(writer, 0, make_bytes(1, 16 * kMib)), ErrorCode::kOk);
   simulation_.run_for(2s);
-  former_->process.pause();
-  const Bytes data = make_bytes(2, 8 * kBlockSize);
-  std::vector<const PendingStatus*> statuses;
-  for (uint64_t offset_bytes = 0; offset_bytes < kRefusedBytes; offset_bytes += data.size())
-    statuses.push_back(&start_io(writer.volume->write(8 * kMib + offset_bytes, data)));
-  simulation_.run_for(50ms);
+  const std::vector<const PendingStatus*> statuses = start_writes_without_mirror(writer);
   former_->shard.reset();
   former_->process.resume();
   for (const PendingStatus* status : statuses) wait_for(*status);
