@@ -8,7 +8,8 @@
 
 **Fix.** A listed block whose repair lacks only space is no longer counted, as was already so for torn blocks. The stop of a rejoined replica is refused while all `in_sync` ones have omitted data.
 
-My first version still failed the tester's script: the replica erased its record of omitted data again, because it skipped all listed blocks.
+My first version still failed the tester's script: the replica erased its record of omitted data again, because it skipped all listed blocks. The second never
+removed them from the list, so the full replica could not move to a new target. They now leave it once an `in_sync` replica has them.
 
 **Cost.** That stop is refused even if the replica lacks those blocks too.
 

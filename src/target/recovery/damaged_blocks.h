@@ -24,6 +24,9 @@ Task<Status> copy_damaged_block(ReplicaContext& context, int source_index, Block
 // content. An error asks for a retry.
 Task<Status> copy_missing_previous_content(ReplicaContext& context);
 
+// Whether another in_sync replica has this replica's version of the block intact.
+Task<bool> has_intact_mirror(ReplicaContext& context, BlockRange block);
+
 // Whether `block` is damaged here without previous content, and its write was neither acknowledged nor read.
 Task<bool> is_damaged_half_write(ReplicaContext& context, BlockRange block);
 

@@ -51,6 +51,12 @@ bool UnreadableBlockList::is_awaiting_space(const BlockRange& block) const {
   return entry != blocks_.end() && entry->second.awaits_space;
 }
 
+void UnreadableBlockList::erase_block(const BlockRange& block) {
+  if (blocks_.erase(block) == 0 || --block_counts_.at(block.segment.get_volume_id()) > 0) return;
+  block_counts_.erase(block.segment.get_volume_id());
+  may_lack_volume_ = !is_complete_;
+}
+
 void UnreadableBlockList::clear() {
   blocks_.clear();
   block_counts_.clear();
@@ -75,11 +81,7 @@ Task<Status> UnreadableBlockList::refresh_block(BlockStore& store, BlockRange bl
     entry->second.run = run;
     co_return Status();
   }
-  blocks_.erase(entry);
-  if (--block_counts_.at(block.segment.get_volume_id()) == 0) {
-    block_counts_.erase(block.segment.get_volume_id());
-    may_lack_volume_ = !is_complete_;
-  }
+  erase_block(block);
   co_return Status();
 }
 

@@ -32,6 +32,7 @@ class UnreadableBlockList {
   // A block that has an intact copy, and lacks only the space for it, stays listed but is not counted.
   void set_awaits_space(const BlockRange& block, bool awaits_space);
   bool is_awaiting_space(const BlockRange& block) const;
+  void erase_block(const BlockRange& block);
   void clear();
   // Those whose runs have all of `flags`.
   std::vector<BlockRange> list_blocks(uint32_t flags = 0) const;

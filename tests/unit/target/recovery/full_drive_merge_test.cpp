@@ -257,6 +257,10 @@ TEST_F(FullMirrorsMergeTest, OmittedBlocksCountAsUnreadableOnlyWhileTheirHolderI
     for (int second = 0; second < 20; ++second, simulation.run_for(1s))
       ASSERT_EQ(targets[1]->heartbeat.drives(0).omitted_data_group_ids_size(), 1) << second;
   }
+  EXPECT_EQ(targets[1]->heartbeat.unreadable_blocks_size(), 1);
+  activate_epoch({{1}, {0}});
+  simulation.run_for(30s);
+  EXPECT_EQ(targets[1]->heartbeat.unreadable_blocks_size(), 0);
 }
 
 using KnownIssueOfFullSalvages = FullMirrorsMergeTest;
