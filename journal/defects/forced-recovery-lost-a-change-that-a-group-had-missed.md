@@ -14,7 +14,7 @@ diverged replicas, because it may be that of the other history. A reservation co
 **Rejected.** A wait for all groups would fail every change of a volume during the outage of one group.
 
 **Cost.** One vote for each such change, and two optional fields. The list holds 16 KiB of descriptors. Beyond that the change takes effect, but its command waits for the
-group and can time out.
+group and can time out. Testers reached that with 90 to 190 volumes, and it is a known issue (`KnownIssueOfMissedChanges`). The fix stays, because a lost setting is worse than that error.
 
 **Remainder.** The change is lost if no target that stored it reports, which is what the option accepts. The reply still names the volume, because the recovery cannot tell.
 

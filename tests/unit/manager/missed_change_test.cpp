@@ -1,4 +1,6 @@
 // M5: a forced recovery keeps a change of a volume that all its remaining replicas have missed.
+#include <gtest/gtest-spi.h>
+
 #include "unit/manager/recovery_fixture.h"
 
 namespace twinblock::manager {
@@ -33,6 +35,13 @@ class MissedChangeTest : public RecoveryFixture {
     return "update_volume { name: 'v' allowed_nodes { " + node_names + "} }";
   }
 
+  void enlarge_descriptor() {
+    start_targets(group_targets[1]);
+    expect_admin(make_large_update());
+    for (StubTarget* target : group_targets[1]) target->crash();
+    simulation.run_for(2s);
+  }
+
   std::array<std::vector<StubTarget*>, 2> group_targets;
 };
 
@@ -61,10 +70,7 @@ TEST_F(MissedChangeTest, ChangeOutlastsALeaderAndASecondRecovery) {
 }
 
 TEST_F(MissedChangeTest, ChangeThatDoesNotFitInTheTargetListWaitsForTheGroup) {
-  start_targets(group_targets[1]);
-  expect_admin(make_large_update());
-  for (StubTarget* target : group_targets[1]) target->crash();
-  simulation.run_for(2s);
+  enlarge_descriptor();
   EXPECT_EQ(run_admin("update_volume { name: 'v' is_protected: true }").get_code(), ErrorCode::kTimeout);
   const auto update = start_task(call_admin("update_volume { name: 'v' iops_limit: 1000 }"));
   simulation.run_for(1s);
@@ -106,6 +112,16 @@ TEST_F(MissedChangeTest, TargetListDropsTheDescriptorOnceAllGroupsHaveIt) {
   ASSERT_TRUE(complete_copies());
   create_volume("w");
   EXPECT_EQ(list.volume_descriptors_size(), 0);
+}
+
+using KnownIssueOfMissedChanges = MissedChangeTest;
+
+TEST_F(KnownIssueOfMissedChanges, ChangeOfALargeDescriptorSucceedsWithAMajority) {
+  enlarge_descriptor();
+  const ErrorCode code = run_admin("update_volume { name: 'v' is_protected: true }").get_code();
+  EXPECT_THAT(code, testing::AnyOf(ErrorCode::kOk, ErrorCode::kTimeout));
+  const bool has_timed_out = code == ErrorCode::kTimeout;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_timed_out), "has_timed_out");
 }
 
 }  // namespace
