@@ -1,6 +1,6 @@
 # Checked exclusions
 
-Two models that wrote none of these arguments reviewed them by reading the code, the manual and the journal: one at a3f750fd, and one the open rows at 181990f8.
+Two models that wrote none of these arguments reviewed them by reading the code, the manual and the journal: one at a3f750fd, and one the open rows at 07592711.
 They ran only the check of the nearly full pool. "Fixed" means that the fix is recorded and names that test. A **bug** is open, and belongs in the known issues.
 
 A case has no fix only if a faulty and a harmless history look the same to every process, and no error, wait or earlier record serves. Cost is no argument.
@@ -34,6 +34,7 @@ Two premises hold throughout: a power loss from which all replicas return needs 
 | The same after over 64 ranges | **Bug** | A longer list serves, as the [entry](../defects/restart-tore-a-block-with-an-unread-corrupt-write.md) says. |
 | A displaced former replica is deleted although it has an unreadable block | Fixed | `DisplacedReplicaTest`. A target of an earlier release reports only the number of such blocks. |
 | `drive unlock` opens a copy, and neither device has a hardware id | No fix exists for a current copy | It equals the original after a reboot has renumbered it, which needs no operator. An outdated copy differs from that, so a counter beside the key would serve, and that part is a **bug**. |
+| It refuses a disk that has got its first hardware id, or whose former name a hung disk has | No fix exists | The disk equals a copy with an id, or one beside its hung original. The refusal destroys nothing, and one command ends it. |
 | The hosts of all copies lose power and one never returns, or a majority of the targets is absent | No fix exists | The others equal images from before the absent one took part in later writes. They wait, so no answer is wrong. |
 | A merge of full replicas leaves one copy with health `ok` | Fixed | `FullMirrorsMergeTest.BothReportTheirMissingDataAndRestoreItOnceItFits` |
 | A full drive refuses a write, and a read, power loss or salvage then loses the block | Fixed for a reserved write | `RefusedWriteTest.SalvageAfterAReadKeepsTheAcknowledgedContent`, `UnreservedWriteTest` |

@@ -1,14 +1,12 @@
 # Review of changed fault tests
 
-A model that wrote none of these changes read each changed or deleted assertion, limit, workload and oracle in `tests/` from 1102b08e to 181990f8, except those of
+A model that wrote none of these changes read each changed or deleted assertion, limit, workload and oracle in `tests/` from 1102b08e to 07592711, except those of
 [the earlier review](review-of-strict-checks.md). It ran none of these tests, no simulator seed and no mutation, so "fails without the fix" is their authors' statement.
 
 ## Weaker, and still open
 
 | Check | Gap | What to assert |
 |---|---|---|
-| The simulator's creation of a volume (2eee1c6a) | After any exclusion of a target in the run, it repeats a failed creation. That hides a race of the product: placement follows the healthy status by up to 100 ms. | That the first creation succeeds. |
-| Its operator passes `--set-aside` (f13f68c9) | That refusal was a violation. The [argument](shipped-settings-and-strict-checks.md#two-histories-after-a-forced-recovery) holds only if the replica has a write of the skipped epoch, which the oracle does not test. | That its image has such a version. |
 | The fault point `target_keeps_refused_writes` | It disables the drop of refused writes in half of all seeds, also in those with the default settings. It excuses nothing, but halves their coverage. | The drop in each seed with all defaults. |
 
 ## Weaker or not strict enough, and since corrected
@@ -28,6 +26,8 @@ The reviewer read each correction.
 | `KnownIssueOfSlowWrites` | Any error counts. | `kTimeout` |
 | The simulated operator's `--accept-mixed-volumes` (f13f68c9) | It passed that flag on any request. | Each named volume must have several groups, of which one is set aside. |
 | `KnownIssueOfFullHolders` | It expects an internal request, and its read succeeds. | The read that fails with "no space". |
+| The simulator's creation of a volume (2eee1c6a) | It repeated a failed creation after any exclusion of a target, which hid a race of the product. | The retry is gone, and `KnownIssueOfEndedExclusions` shows the race. |
+| The simulated operator's `--set-aside` (f13f68c9) | That refusal had been a violation, and was accepted also without a write in the second history. | It needs a version of the skipped epoch, for which [no fix exists](checked-exclusions.md#operator-commands). `KnownIssueOfUnusedEpochs` shows the other case. |
 
 ## As strict
 
