@@ -13,8 +13,8 @@ ARRIVAL_INTERVAL_SECONDS = 0.03
 def test_steady_sector_writes_succeed_again_after_an_outage(cluster, open_node):
     cluster.create_volume("data", "16M")
     volume = open_node("writer", NODE_HOST).attach_volume("data", mode=EXCLUSIVE, io_timeout_ms=2000)
-    # In the test's network namespace. A write then takes about 80 ms, or 3 arrivals. Only the node is limited,
-    # because the recovery of the targets after the cut would saturate a shared limit.
+    # In the test's network namespace. A write then takes about 80 ms, or 3 arrivals. Only the node is
+    # limited, because the recovery of the targets after the cut would saturate a shared limit.
     for command in (
         "ip link set lo mtu 1500",
         "tc qdisc add dev lo root handle 1: htb",
