@@ -55,3 +55,13 @@ The reviewer read each correction.
 | `test_recovery_without_a_formatted_drive_does_not_advise_to_start_its_running_target`, `lose_pages_with_different_ranges`, two cases of `VolumeIdentityTest`, and `KnownIssueOfFencedWrites` | A fix removed the state that each needs, so the set-up reaches it another way. The assertions stay, and new tests have the former set-ups. |
 | `InterruptedDropTest` | It has the former assertions for twelve fault times instead of one, on a shared volume. |
 | Other former expected failures | Their assertions are unchanged, outside the expectation. |
+
+## Changed after this review
+
+| Test | Race | Change |
+|---|---|---|
+| `test_other_pages_are_readable_if_the_restored_blocks_do_not_fit` | Under load, the filler moved to the empty target before the repair in 19 of 76 runs, so the expected failure passed. | Copies are limited to 1 MiB/s. It failed as expected in 40 of 40 runs. |
+| The set-up of `test_omitted_data.py` | The repairs took the freed space before the writer in 24 of 120 runs under load, so no data stayed omitted. | It verifies the copies, erases the cluster and starts again, up to 8 times. 48 of 48 runs passed. |
+
+`test_holder_of_omitted_data_keeps_it_available_after_a_restart` failed once at a69252ad, under load: its rebuild stayed at 38% for 30 s beside two empty targets. That is not traced.
+About 200 runs at 75362f8a did not repeat it.

@@ -9,12 +9,13 @@ from harness.known_issue import expect_defect, known_issue
 from harness.machine import wait_until
 from maintenance_support import VOLUME_BYTES, start_targets
 from map_damage_support import LAST_BLOCK, damage_map_page, find_damage
+from operations_support import edit_config
 from recovery_support import BLOCK_SIZE, MIB, fill_volume, make_block, open_volume
 
 DRIVE_BYTES = 32 * MIB
 
 
-def start_with_full_mirrors(start_cluster):
+def start_with_full_mirrors(start_cluster, **target_settings):
     """Fills target-1 and target-2, stores their maps, and adds an empty target-3."""
     options = {"groups_per_volume": 1, "drive_size": DRIVE_BYTES, "overcommit": 100, "cache_size": "16K"}
     cluster = start_cluster(targets=2, **options)
@@ -23,6 +24,8 @@ def start_with_full_mirrors(start_cluster):
         for offset_bytes in range(0, DRIVE_BYTES, 8 * BLOCK_SIZE):
             handle.pwrite(make_block("filler", 0) * 8, offset_bytes)
     cluster.run("cluster", "stop")
+    for target_id in ("target-1", "target-2"):
+        edit_config(cluster.directory / target_id / "config.toml", **target_settings)
     cluster.start(targets=3, **options)
     cluster.wait_until_healthy()
     return cluster
@@ -47,7 +50,8 @@ def test_other_pages_are_readable_after_an_interrupted_map_repair(start_cluster)
 
 @known_issue("a map repair that moves to a drive with space may not mark the blocks without a source")
 def test_other_pages_are_readable_if_the_restored_blocks_do_not_fit(start_cluster):
-    cluster = start_with_full_mirrors(start_cluster)
+    # Otherwise the filler can move to target-3 before the repair, which is not throttled.
+    cluster = start_with_full_mirrors(start_cluster, max_recovery_mib_per_second=1)
     cluster.run("target", "stop", "target-1")
     damage_map_page(cluster, "target-1", 6)
     for leaf_index in range(7):

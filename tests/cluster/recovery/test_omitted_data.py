@@ -6,12 +6,14 @@ import nbd
 
 from drive_support import read_block
 from harness.machine import wait_until
+from harness.media import erase_cluster
 from maintenance_support import list_replicas
 from map_damage_support import damage_map_page, find_damage
 from operations_support import assert_refused, get_problems
 from recovery_support import BLOCK_SIZE, MIB, make_block, make_blocks, open_volume
 
 CHECKED_BLOCK_COUNT = 4096
+MAX_SET_UP_COUNT = 8
 OPTIONS = {"groups_per_volume": 1, "drive_size": "32M", "overcommit": 100}
 
 
@@ -27,11 +29,9 @@ def fill_drives(cluster, first_block):
                 deadline = deadline or time.monotonic() + 2
 
 
-def start_with_omitted_data(start_cluster, damaged_leaves_by_target):
-    """Each target has a replica of the only group, and loses power."""
-    target_count = len(damaged_leaves_by_target)
-    cluster = start_cluster(targets=target_count, **OPTIONS)
-    cluster.create_volume("data", 64 * MIB, copies=target_count)
+def try_omit_data(cluster, damaged_leaves_by_target):
+    """Returns False if the repairs took the space that the merge had freed before the writer could."""
+    cluster.create_volume("data", 64 * MIB, copies=len(damaged_leaves_by_target))
     fill_drives(cluster, 0)
     cluster.kill("manager-1", *damaged_leaves_by_target)
     for target_id, leaf_indexes in damaged_leaves_by_target.items():
@@ -47,6 +47,20 @@ def start_with_omitted_data(start_cluster, damaged_leaves_by_target):
 
     wait_until(confirm_drives, "the report of the omitted data")
     fill_drives(cluster, 10000)
+    return "rebuild_without_space" in get_problems(cluster)
+
+
+def start_with_omitted_data(start_cluster, damaged_leaves_by_target):
+    """Each target has a replica of the only group, and loses power."""
+    target_count = len(damaged_leaves_by_target)
+    cluster = start_cluster(targets=target_count, **OPTIONS)
+    for _ in range(MAX_SET_UP_COUNT):
+        if try_omit_data(cluster, damaged_leaves_by_target):
+            break
+        # No status may hide a missing copy.
+        cluster.run("volume", "verify", "data")
+        erase_cluster(cluster)
+        cluster.start()
     assert "rebuild_without_space" in get_problems(cluster)
     assert len(list_replicas(cluster, "in_sync")) == target_count
     return cluster
