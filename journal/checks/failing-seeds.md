@@ -321,3 +321,20 @@ Six of 137,024 seeds failed: the four above, and the first two below. The other 
 | 300002011420 | L9 | Product bug. The status showed the end of a target's exclusion, and a volume creation still lacked that target. | [open](../defects/status-showed-a-target-before-placement-used-it.md) |
 | 224000300725 | healing | Product bug. A drive that had returned from a hang was excluded at once. | [fixed](../defects/returned-drive-was-excluded-for-an-old-request.md) |
 | 224000301252 | continuity | Mistake of the oracle. The fences of two peers were incomplete, because groups were unavailable, so a resend was refused as documented. | An attachment counts until its fence is complete. |
+
+## Batch at 75362f8a
+
+Six of 204,000 new seeds failed: 17,000 from each of 310000000000 + n × 1,000,000, for n from 0 to 11. 68,000 ran with `--destroy-data`, marked D.
+No trace has a violation of another check. The four runs that failed `continuity` or L9 ended before the final reads.
+
+| Seed | Check | Cause | State |
+|---|---|---|---|
+| 310000005601D, 310006007328D | healing | Product bug. Reports about a target's previous address excluded it just after a salvage. The acceptance of lost blocks rightly refused to run without that replica. It succeeds once the exclusion has ended. The simulated operator does not repeat the command, as its error advises. | [open](../defects/reports-of-a-previous-address-excluded-a-target.md); `KnownIssueOfOutdatedReports` |
+| 310006008752D | continuity | Known issue. A host that reconnects every second gave up equal discards at 2.40 s, after about 1 s. A new one at 2.90 s inherited that time, and timed out after 9.5 s of an outage. Six later discards also failed early, 0.5 s after a reconnect. | [open](../defects/front-end.md#equal-requests-of-a-client-with-a-short-timeout-never-got-their-error); `KnownIssueOfEqualRequests` |
+| 310007016298 | continuity | Known issue, as 300003005500. The host queued a write behind a large one that a planned restart had held since 10.34 s. It inherited that wait, and timed out at 20.11 s, 9.2 s after it was sent, during an outage. | [open](../defects/new-request-inherited-the-wait-of-a-held-write.md); `KnownIssueOfHeldInput` |
+| 310008012737 | L9 | Mistake of the simulator. A volume creation was rightly refused at 50.03 s, during the quarantine of a target that had failed repeatedly. The quarantine ended at 50.05 s. | not fixed |
+| 310011015216 | L9 | The same. The creation was sent at 40.63 s, and a drive's probation ended at 40.65 s. | not fixed |
+
+The last two have the message of 300002011420, but not its cause: the status never showed the target as usable before the refusal.
+`Cluster::create_volume` reads the status only after a refusal, and takes a pool that is usable by then as proof that the refusal was wrong.
+It should wait for a usable pool first, and then create the volume once. That is the sequence in which 300002011420 fails.

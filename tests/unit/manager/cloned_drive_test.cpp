@@ -1,4 +1,6 @@
 // Cloned and moved drives neither displace their originals nor serve in their place.
+#include <gtest/gtest-spi.h>
+
 #include "unit/manager/witness_fixture.h"
 
 namespace twinblock::manager {
@@ -240,6 +242,34 @@ TEST_F(WitnessTest, ReportsAboutThePreviousAddressInAWaitingGroupExcludeNoTarget
   ASSERT_EQ(get_group().epoch(), 1);
   for (const StubNode& node : nodes) node.report_unreachable({first->name});
   simulation.run_for(1s);
+  EXPECT_EQ(get_target_state(first->name), "up");
+}
+
+using KnownIssueOfOutdatedReports = WitnessTest;
+
+// The nodes report the previous address for the last time before the epoch with the new one.
+TEST_F(KnownIssueOfOutdatedReports, ReportsAboutThePreviousAddressExcludeNoTargetAfterTheWait) {
+  start(5);
+  add_node("node-1");
+  add_node("node-2");
+  crash_manager(0);
+  for (StubTarget* target : {first, second}) target->lose_power();
+  first->address = "new-" + first->address;
+  first->start();
+  start_manager_process(0);
+  simulation.run_for(30s);
+  for (const StubNode& node : nodes) node.report_unreachable({first->name});
+  simulation.run_for(200ms);
+  ASSERT_EQ(get_group().epoch(), 1);
+  ASSERT_EQ(get_target_state(first->name), "up");
+
+  second->start();
+  simulation.run_for(2s);
+  ASSERT_GT(get_group().epoch(), 1);
+  const std::string state = get_target_state(first->name);
+  ASSERT_THAT(state, testing::AnyOf("up", "quarantined"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(state, "up"), "quarantined");
+  simulation.run_for(20s);
   EXPECT_EQ(get_target_state(first->name), "up");
 }
 
