@@ -60,8 +60,8 @@ The reviewer read each correction.
 
 | Test | Race | Change |
 |---|---|---|
-| `test_other_pages_are_readable_if_the_restored_blocks_do_not_fit` | Under load, the filler moved to the empty target before the repair in 19 of 76 runs, so the expected failure passed. | Copies are limited to 1 MiB/s. It failed as expected in 40 of 40 runs. |
+| `test_other_pages_are_readable_if_the_restored_blocks_do_not_fit` | Under load, the filler moved to the empty target before the repair in 18 of 76 runs, so the expected failure passed. | Copies are limited to 1 MiB/s. It failed as expected in 40 of 40 runs. |
 | The set-up of `test_omitted_data.py` | The repairs took the freed space before the writer in 24 of 120 runs under load, so no data stayed omitted. | It verifies the copies, erases the cluster and starts again, up to 8 times. 48 of 48 runs passed. |
 
 `test_holder_of_omitted_data_keeps_it_available_after_a_restart` failed once at a69252ad, under load: its rebuild stayed at 38% for 30 s beside two empty targets. That is not traced.
-About 200 runs at 75362f8a did not repeat it.
+About 160 runs at 75362f8a did not repeat it.
