@@ -1,7 +1,7 @@
 # What the fixes after 1.2.0 cost on the IO path
 
 `bench/run --quick` on an otherwise idle 32-core AMD EPYC VM, alternating release 1.2.0 (`6ac7ffb5`) and a later commit, with no warm-up. The runs are in order.
-`42f88005` adds space reservations, the targets' clocks in replies and the records of superseded writes. Later commits were not measured.
+`42f88005` adds space reservations, the targets' clocks in replies and the records of superseded writes.
 
 | | 1.2.0 | `98c61c33` | 1.2.0, second series | `42f88005` |
 |---|---|---|---|---|
@@ -18,3 +18,19 @@
 In the first series, the medians of B3 are 1 to 4% lower, with overlapping ranges. In the second, the runs of `42f88005` get worse with the time that the VM waited for its host,
 and the median of the full drives is 23% lower. B4's p99 is above that of the preceding 1.2.0 run in all six pairs, and B9's stall after a kill is higher in all three of the second series.
 Neither is traced, and three runs cannot separate them from the machine's noise.
+
+## Third series
+
+| | 1.2.0 | `46de643b` |
+|---|---|---|
+| B3 unstriped, thousand IOPS | 549, 517, 504 | 520, 613, 610 |
+| B3 two thirds full | 449, 564, 580 | 392, 495, 490 |
+| B3 default striping | 247, 268, 240 | 217, 249, 247 |
+| B4 p50, µs | 96, 109, 107 | 117, 104, 109 |
+| B4 p99, µs | 328, 360, 360 | 418, 360, 385 |
+| B4 p99.9, ms | 0.62, 0.69, 1.5 | 1.0, 0.69, 1.2 |
+| B9 killed, ms | 85, 116, 82 | 147, 150, 149 |
+| B9 frozen, ms | 992, 815, 827 | 1,279, 907, 1,173 |
+| Wait for the host's cores, s | 4.5, 1.6, 0.5 | 3.3, 0.6, 1.3 |
+
+The host was quiet. The stall after a kill is now higher in six of six pairs, so it is a cost of the fixes, which is not traced. The full drives are 12 to 16% slower in each pair.
