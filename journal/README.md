@@ -424,6 +424,7 @@ Reviews, simulator searches and measurements, with what they found.
 - [Check of the metadata, resend and lease rules](checks/metadata-and-resends.md)
 - [Recovery rules on real processes](checks/recovery-rules-on-real-processes.md)
 - [Independent check of release 1.2.0](checks/release-1.2.0.md)
+- [Long checks of release 1.3.0](checks/release-1.3.0.md)
 - [How release 1.0.0 was measured](checks/release-measurements.md)
 - [Review of the first release](checks/release-review.md)
 - [Bounds of tests that release 1.2.0 had loosened](checks/restored-bounds-of-tests.md)
