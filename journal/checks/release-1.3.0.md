@@ -6,7 +6,9 @@ The product code is that of 46de643b, unless a row names another commit. Testers
 |---|---|
 | `scripts/test` | Passed. |
 | `scripts/test-scale` at full size, with encryption | No goal missed, in one run. Earlier commits missed two: 5179c8d and f7bb60d stalled shared volumes for 2.7 and 9.75 s with no fault, and took 3.5 and 4.2 s for a leader failover. |
-| A new Debian 12 root | `scripts/demo` passed at 6ea2e36a. `scripts/test` did not pass there in one piece: its unit tests passed at f1ca0621, lint then found two unformatted tests, and two cluster tests had [races](review-of-changed-fault-tests.md#changed-after-this-review) at a69252ad. Its other steps did not complete. |
+| `scripts/test-packages` | Passed. |
+| `scripts/test-guest -m extended` | **Failed:** 40 passed and 5 failed as expected, but `test_nbd_device_resumes_at_once_after_a_crash_during_its_resize` timed out in its set-up, in two of two runs. That is not traced. |
+| A new Debian 12 root | `scripts/demo` passed at 5311db34. `scripts/test` did not pass there in one piece: its unit tests passed at f1ca0621, lint then found two unformatted tests, and two cluster tests had [races](review-of-changed-fault-tests.md#changed-after-this-review) at a69252ad. Its other steps did not complete. |
 | A tester's record of requests | About 150 runs at 34c865d2 and 11 on this code, with no violation. They omit kernel devices, clones, clocks, upgrades, scale and the time limit of exports. |
 | Upgrades under load from 1.1.0 and 1.2.0 | 21 random runs of a tester at 34c865d2 lost nothing. On this code, only those of `scripts/test` ran. |
 | Simulator | 204,000 new seeds, of which [six failed](failing-seeds.md) |
