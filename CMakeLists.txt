@@ -13,12 +13,14 @@ set(CMAKE_LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/lib)
 
 option(TWINBLOCK_SIMULATION "Compile in rule switches, coverage marks and fault points" OFF)
 option(TWINBLOCK_FUZZERS "Build the libFuzzer targets (requires clang)" OFF)
+option(TWINBLOCK_UNITY_TESTS "Compile the sources of the unit tests in batches" ON)
 set(TWINBLOCK_SANITIZERS "" CACHE STRING "Value for -fsanitize=")
 
 include(GNUInstallDirs)
 include(cmake/compiler_options.cmake)
 include(cmake/dependencies.cmake)
 include(cmake/targets.cmake)
+include(cmake/unity_build.cmake)
 enable_testing()
 
 file(GLOB module_lists CONFIGURE_DEPENDS

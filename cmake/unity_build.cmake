@@ -1,0 +1,15 @@
+# Settings for targets that compile their sources in batches (UNITY_BUILD), which takes a third of the time.
+# scripts/build-previous-release passes this file to the earlier releases, as CMAKE_PROJECT_INCLUDE.
+set(CMAKE_UNITY_BUILD_BATCH_SIZE 16)
+# Many files define a constant of this name, so each gets another.
+set(CMAKE_UNITY_BUILD_UNIQUE_ID kRegistration)
+
+file(STRINGS ${CMAKE_CURRENT_LIST_DIR}/unity_exclusions.txt unity_exclusions REGEX "^[^#]")
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${CMAKE_CURRENT_LIST_DIR}/unity_exclusions.txt)
+list(TRANSFORM unity_exclusions PREPEND ${PROJECT_SOURCE_DIR}/)
+
+function(twinblock_apply_unity_exclusions)
+  get_directory_property(module_directories SUBDIRECTORIES)
+  set_source_files_properties(${unity_exclusions} DIRECTORY ${module_directories} PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
+endfunction()
+cmake_language(DEFER CALL twinblock_apply_unity_exclusions)
