@@ -8,6 +8,11 @@ file(STRINGS ${CMAKE_CURRENT_LIST_DIR}/unity_exclusions.txt unity_exclusions REG
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${CMAKE_CURRENT_LIST_DIR}/unity_exclusions.txt)
 list(TRANSFORM unity_exclusions PREPEND ${PROJECT_SOURCE_DIR}/)
 
+# protoc uses the same file-local names in every file.
+file(GLOB_RECURSE unity_proto_files RELATIVE ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/src/*.proto)
+list(TRANSFORM unity_proto_files REPLACE "(.*)proto$" "${PROJECT_BINARY_DIR}/generated/\\1pb.cc")
+list(APPEND unity_exclusions ${unity_proto_files})
+
 function(twinblock_apply_unity_exclusions)
   get_directory_property(module_directories SUBDIRECTORIES)
   set_source_files_properties(${unity_exclusions} DIRECTORY ${module_directories} PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)

@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 
 from frontend_support import Daemon
-from harness.machine import TWINBLOCK
+from harness.machine import TWINBLOCK, wait_until
 from nvme_queue_support import NvmeQueue, get_nvme_endpoint
 from pipelined_nbd_support import BLOCK_SIZE, OLD_BLOCK
 
@@ -22,6 +22,26 @@ def restart_targets(cluster, target_ids, launcher):
     cluster.kill(*filter(cluster.is_running, target_ids))
     command = [*launcher, TWINBLOCK, "target", "run", "--config"]
     return [cluster.spawn(name, [*command, cluster.directory / name / "config.toml"]) for name in target_ids]
+
+
+def may_be_reading_clock(process, clock_path):
+    """For a stopped process: whether a thread is outside a system call, or clock_path is open."""
+    directory = Path(f"/proc/{process.pid}")
+    is_in_user_mode = any(path.read_text().startswith("-1 ") for path in directory.glob("task/*/syscall"))
+    return is_in_user_mode or clock_path in map(Path.readlink, directory.glob("fd/*"))
+
+
+def pause_between_clock_reads(process, clock_path):
+    """libfaketime reads the real time and then its offset. A pause in between would step the clock back."""
+
+    def try_pause():
+        process.pause()
+        is_safe = not may_be_reading_clock(process, clock_path)
+        if not is_safe:
+            process.resume()
+        return is_safe
+
+    wait_until(try_pause, "a pause between two clock reads", interval_seconds=0.001)
 
 
 class PausableExport:
@@ -42,6 +62,9 @@ class PausableExport:
             self.paused_targets = restart_targets(
                 cluster, cluster.list_process_ids("target"), self.daemon.launcher
             )
+            for target in self.paused_targets:
+                wait_until(lambda: "listens on" in target.stderr_path.read_text(), "the start of a target")
+            cluster.wait_until_healthy()
         self.daemon.start()
         self.export = self.daemon.attach(cluster.create_volume("volume", fence_timeout="5m"), mode=mode)
 
@@ -60,7 +83,7 @@ class PausableExport:
         """The body runs at the end of the pause."""
         processes = [self.daemon.process, *self.paused_targets]
         for process in processes:
-            process.pause()
+            pause_between_clock_reads(process, self.clock_path)
         start_time = time.monotonic()
         time.sleep(seconds)
         yield
