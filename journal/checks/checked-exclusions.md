@@ -90,7 +90,7 @@ Two premises hold throughout: a power loss from which all replicas return needs 
 | `--accept-torn-blocks` | Operator's acceptance | The default is a read error. It covers all volumes, whose blocks `volume verify` lists. |
 | `--allow-missing-targets` loses a setting that a group has missed | Fixed | `MissedChangeTest` |
 | It loses one that no reporting target has stored | Operator's acceptance | The default waits, and the reply names the volume. |
-| A second recovery undoes a setting that an earlier release has restored | **Bug** | Both descriptors are of one generation, in which the state version orders them. |
+| A second recovery undoes a setting that an earlier release has restored | Fixed, and a **bug** in part | `EarlierLeaderTest`. The [entry](../defects/recovery-undid-a-setting-that-an-earlier-leader-had-restored.md) names the record that would serve for a third recovery after all replicas have moved. |
 | A complete recovery after a forced one asks for `--set-aside`, although only one history has served | No fix exists if the missed replica has a write of the skipped epoch | The [other member equals an image](shipped-settings-and-strict-checks.md#two-histories-after-a-forced-recovery) from before it acknowledged that write. Without such a write the wait is needless, so that part is a **bug**. |
 | A late HTTP retry runs again | Fixed | `test_http_deletion_with_a_key_requires_a_volume_id`, `LateRetryTest.DeletionUndoesNoUndeleteAfterManyRenames`. A retry of `/v1/recover-metadata` after a second loss still needs `Target-Set-Id`. |
 | `--set-aside`, `--accept-mixed-volumes`, `delete-diverged-replicas` | Operator's acceptance | Both histories have acknowledged writes, and the default keeps both. |

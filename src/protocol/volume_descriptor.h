@@ -1,7 +1,6 @@
 #pragma once
 
 #include <algorithm>
-#include <utility>
 
 #include "base/checksum.h"
 #include "protocol/target_control.pb.h"
@@ -38,11 +37,6 @@ inline uint64_t get_content_version(const pb::VolumeState& state) {
   const bool is_recovered =
       state.state_version() >> kGenerationShift != record.content_version() >> kGenerationShift;
   return is_recovered ? record.content_version() : std::max(record.content_version(), state.state_version());
-}
-
-inline bool has_newer_content(const pb::VolumeState& state, const pb::VolumeState& other) {
-  return std::pair(get_content_version(state), state.state_version()) >
-         std::pair(get_content_version(other), other.state_version());
 }
 
 // Keeps the newest of the descriptors that it is called with.

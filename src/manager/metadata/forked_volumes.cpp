@@ -1,7 +1,6 @@
 #include "manager/metadata/forked_volumes.h"
 
 #include "protocol/group_record.h"
-#include "protocol/volume_descriptor.h"
 #include "protocol/volume_layout.h"
 
 namespace twinblock::manager {
@@ -90,8 +89,8 @@ void ForkedVolumes::restore_layout(pb::VolumeRecord& volume) const {
   }
 }
 
-const pb::VolumeState* ForkedVolumes::find_newest_content(const pb::VolumeRecord& volume) const {
-  const pb::VolumeState* newest = nullptr;
+std::vector<ReportedContent> ForkedVolumes::list_served_contents(const pb::VolumeRecord& volume) const {
+  std::vector<ReportedContent> contents;
   for (const VolumeLayout layout(volume); const GroupId group_id : layout.get_group_ids()) {
     for (const ReportedReplica& replica : list_replicas(group_id)) {
       const pb::VolumeState* descriptor = find_descriptor(replica, volume.volume_id());
@@ -99,10 +98,10 @@ const pb::VolumeState* ForkedVolumes::find_newest_content(const pb::VolumeRecord
       if (const auto* entry =
               find_replica_entry(descriptor->replica_descriptors(), to_integer(group_id), replica.drive_uuid))
         descriptor = &entry->descriptor_state();
-      if (newest == nullptr || has_newer_content(*descriptor, *newest)) newest = descriptor;
+      contents.push_back({descriptor});
     }
   }
-  return newest;
+  return contents;
 }
 
 const pb::VolumeState* ForkedVolumes::find_descriptor(const ReportedReplica& replica,

@@ -2,6 +2,7 @@
 // replica of the other history would return zeros for it, and a deletion would erase the only copy.
 #pragma once
 
+#include "manager/metadata/content_selection.h"
 #include "manager/metadata/diverged_groups.h"
 
 namespace twinblock::manager {
@@ -22,8 +23,8 @@ class ForkedVolumes {
   bool is_forked(const pb::VolumeRecord& volume) const;
   // Gives `volume` the layout of the chosen history, if the other one has replaced its descriptor.
   void restore_layout(pb::VolumeRecord& volume) const;
-  // The newest descriptor that an in_sync replica of the chosen history has served, or null.
-  const pb::VolumeState* find_newest_content(const pb::VolumeRecord& volume) const;
+  // The descriptors that the in_sync replicas of the chosen history have served.
+  std::vector<ReportedContent> list_served_contents(const pb::VolumeRecord& volume) const;
   // Whether a descriptor shows that an in_sync replica has never held the volume.
   bool has_excluded_replica(const pb::VolumeRecord& volume) const;
   ForkOutcome decide_outcome(const pb::VolumeRecord& volume, bool has_recorded_deletion) const;

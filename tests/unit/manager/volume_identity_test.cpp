@@ -2,6 +2,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "manager/metadata.pb.h"
+#include "manager/metadata/content_selection.h"
 #include "manager/metadata/metadata_builder.h"
 #include "protocol/volume_descriptor.h"
 #include "unit/manager/recovery_fixture.h"
@@ -13,6 +14,12 @@ using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
 using testing::Pair;
+
+bool has_newer_content(const pb::VolumeState& state, const pb::VolumeState& other,
+                       uint64_t stored_version = 0) {
+  const ReportedContent reports[] = {{&other}, {&state, stored_version}};
+  return select_newest_content(reports, other).descriptor == &state;
+}
 
 class VolumeIdentityTest : public RecoveryFixture {
  protected:
@@ -327,27 +334,70 @@ TEST_F(VolumeIdentityTest, ChangeOfAnEarlierLeaderOutranksARecordThatARecoveryMi
 
 class EarlierLeaderTest : public VolumeIdentityTest {
  protected:
-  // An earlier release changes a setting and changes it back, after `generation` recoveries.
-  bool is_restored_setting_newer(uint64_t generation) {
+  // An earlier release changes a setting and changes it back, after `recovery_count` recoveries.
+  void make_descriptors(int recovery_count) {
     start_during_upgrade();
     create_volume("v");
-    pb::VolumeState restored = show_volume("v").volume();
-    pb::VolumeState changed = restored;
+    for (int index = 0; index < recovery_count; ++index) {
+      crash_manager(0);
+      force_recovery({});
+    }
+    changed = restored = show_volume("v").volume();
     changed.mutable_volume()->set_is_protected(true);
-    changed.set_state_version((generation << kGenerationShift) + changed.state_version() + 1);
+    changed.set_state_version(changed.state_version() + 1);
     restored.set_state_version(changed.state_version() + 1);
-    EXPECT_NE(has_newer_content(restored, changed), has_newer_content(changed, restored));
-    return has_newer_content(restored, changed);
   }
+  // Returns the state after a recovery from mirrors with these descriptors.
+  pb::VolumeState recover_descriptors(const pb::VolumeState& first_state,
+                                      const pb::VolumeState& second_state) {
+    const std::vector<StubTarget*> mirrors = list_group_targets("v");
+    crash_manager(0);
+    mirrors[0]->volumes[1] = first_state;
+    mirrors[1]->volumes[1] = second_state;
+    force_recovery({});
+    return show_volume("v").volume();
+  }
+
+  pb::VolumeState changed;
+  pb::VolumeState restored;
 };
 
-TEST_F(EarlierLeaderTest, RestoredSettingOutranksTheOneBetween) { EXPECT_TRUE(is_restored_setting_newer(0)); }
+TEST_F(EarlierLeaderTest, RestoredSettingOutranksTheOneBetween) {
+  make_descriptors(0);
+  EXPECT_FALSE(recover_descriptors(changed, restored).volume().is_protected());
+}
+
+TEST_F(EarlierLeaderTest, RestoredSettingOfARecoveredVolumeOutranksTheOneBetween) {
+  make_descriptors(1);
+  const pb::VolumeState recovered = recover_descriptors(changed, restored);
+  EXPECT_FALSE(recovered.volume().is_protected());
+  EXPECT_FALSE(recover_descriptors(changed, recovered).volume().is_protected());
+}
+
+TEST_F(EarlierLeaderTest, RestoredSettingOutranksARecoveryThatMissedIt) {
+  make_descriptors(1);
+  const pb::VolumeState recovered = recover_descriptors(changed, changed);
+  ASSERT_TRUE(recovered.volume().is_protected());
+  EXPECT_FALSE(recover_descriptors(recovered, restored).volume().is_protected());
+}
+
+// A drive keeps its stored state version while the content is the same.
+TEST_F(EarlierLeaderTest, StoredVersionOutranksAChangeThatARecoveryMissed) {
+  make_descriptors(1);
+  const pb::VolumeState recovered = recover_descriptors(restored, restored);
+  EXPECT_TRUE(has_newer_content(recovered, changed, restored.state_version()));
+  // This drive stored the content before the change.
+  EXPECT_FALSE(has_newer_content(recovered, changed, changed.state_version() - 1));
+}
 
 using KnownIssueOfEarlierLeaders = EarlierLeaderTest;
 
-TEST_F(KnownIssueOfEarlierLeaders, RestoredSettingOfARecoveredVolumeOutranksTheOneBetween) {
-  const bool is_kept = is_restored_setting_newer(1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_kept), "is_kept");
+// The stubs report the last state version as the stored one, like drives to which all replicas have moved.
+TEST_F(KnownIssueOfEarlierLeaders, RestoredSettingOfMovedReplicasSurvivesAThirdRecovery) {
+  make_descriptors(1);
+  const pb::VolumeState recovered = recover_descriptors(restored, restored);
+  const bool is_protected = recover_descriptors(changed, recovered).volume().is_protected();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_protected), "is_protected");
 }
 
 TEST_F(VolumeIdentityTest, RecordOfAForcedRecoveryIsUnconfirmed) {
