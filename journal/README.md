@@ -317,7 +317,7 @@ One file for each defect, or for a component with its earlier defects: symptom, 
 - [A repeated drive removal skipped the reload](defects/repeated-drive-removal-skipped-the-reload.md)
 - [A repeated `drive replace` did not recognize its own drive](defects/repeated-drive-replacement-did-not-recognize-its-drive.md)
 - [One writer's unsettled overwrites made another volume's write fail with "no space"](defects/replaced-versions-fail-new-writes.md)
-- [Reports about its previous address excluded a reachable target (open)](defects/reports-of-a-previous-address-excluded-a-target.md)
+- [Reports about its previous address excluded a reachable target](defects/reports-of-a-previous-address-excluded-a-target.md)
 - [A resend from a deep queue, or beside an open connection, replaced newer data](defects/resend-from-a-deep-queue-replaced-newer-data.md)
 - [A resend from behind a relay that had buffered over 512 replies replaced newer data](defects/resend-from-behind-a-buffering-relay-replaced-newer-data.md)
 - [A resend behind a half-open relay missed its unparsed original](defects/resend-missed-an-unparsed-original.md)

@@ -329,7 +329,7 @@ No trace has a violation of another check. The four runs that failed `continuity
 
 | Seed | Check | Cause | State |
 |---|---|---|---|
-| 310000005601D, 310006007328D | healing | Product bug. Reports about a target's previous address excluded it just after a salvage. The acceptance of lost blocks rightly refused to run without that replica. It succeeds once the exclusion has ended. The simulated operator does not repeat the command, as its error advises. | [open](../defects/reports-of-a-previous-address-excluded-a-target.md); `KnownIssueOfOutdatedReports` |
+| 310000005601D, 310006007328D | healing | Product bug. Reports about a target's previous address excluded it just after a salvage. The acceptance of lost blocks rightly refused to run without that replica. It succeeds once the exclusion has ended. The simulated operator does not repeat the command, as its error advises. | [fixed](../defects/reports-of-a-previous-address-excluded-a-target.md) |
 | 310006008752D | continuity | Known issue. A host that reconnects every second gave up equal discards at 2.40 s, after about 1 s. A new one at 2.90 s inherited that time, and timed out after 9.5 s of an outage. Six later discards also failed early, 0.5 s after a reconnect. | [open](../defects/front-end.md#equal-requests-of-a-client-with-a-short-timeout-never-got-their-error); `KnownIssueOfEqualRequests` |
 | 310007016298 | continuity | Known issue, as 300003005500. The host queued a write behind a large one that a planned restart had held since 10.34 s. It inherited that wait, and timed out at 20.11 s, 9.2 s after it was sent, during an outage. | [open](../defects/new-request-inherited-the-wait-of-a-held-write.md); `KnownIssueOfHeldInput` |
 | 310008012737 | L9 | Mistake of the simulator. A volume creation was rightly refused at 50.03 s, during the quarantine of a target that had failed repeatedly. The quarantine ended at 50.05 s. | not fixed |

@@ -1,4 +1,4 @@
-# Reports about its previous address excluded a reachable target (open)
+# Reports about its previous address excluded a reachable target
 
 **Found by** the simulator, in seeds 310000005601 and 310006007328 with `--destroy-data` at 75362f8a. It was not reproduced on real processes.
 
@@ -11,6 +11,10 @@ They count as soon as the last such group has a new epoch. A salvage is not need
 **Effect.** No data is lost, and the wait ends with the exclusion, which lasted 8 s. A temporary build of the simulator repeated the command every second.
 It succeeded 3.3 and 7.3 s after the refusal, and the accepted blocks passed the R12 check.
 
-**Not fixed,** for lack of time. The manager should drop the reports that arrive while the target has an outdated address, and those of a short time after it, in which the nodes learn the new epoch.
+**Fix.** The manager excludes no target for 3.5 s after it has last had both a report and an outdated address. That gives the nodes 2 s to learn the epoch, and their last reports 1.5 s to expire.
 
-**Test.** `KnownIssueOfOutdatedReports.ReportsAboutThePreviousAddressExcludeNoTargetAfterTheWait` is expected to fail. If the reports expire before the mirror returns, the target stays up.
+**Rejected.** Dropping the reports would not cover those that are in transit at the epoch change. The reports during a handshake backlog need no such delay, because the target reports a backlog for 8 s.
+
+**Cost.** A target that is also unreachable at its new address is excluded up to 3.5 s later. Each tick visits the groups of the targets that have a current report.
+
+**Test.** `WitnessTest.ReportsAboutThePreviousAddressExcludeNoTargetAfterTheWait`, which failed without the fix.

@@ -58,6 +58,8 @@ class FailureDetector {
   TimePoint return_deadline_;                      // Until then, absent targets count as unknown.
   TimePoint last_widespread_report_time_;
   bool is_timeout_stretched_ = false;
+  // By target: until when its reports may concern a previous address.
+  std::map<std::string, TimePoint> outdated_report_deadlines_;
   // By reporting target and unreachable target: when the reports began, and the latest.
   std::map<std::pair<std::string, std::string>, std::pair<TimePoint, TimePoint>> agent_reports_;
 };

@@ -1,6 +1,4 @@
 // Cloned and moved drives neither displace their originals nor serve in their place.
-#include <gtest/gtest-spi.h>
-
 #include "unit/manager/witness_fixture.h"
 
 namespace twinblock::manager {
@@ -245,10 +243,8 @@ TEST_F(WitnessTest, ReportsAboutThePreviousAddressInAWaitingGroupExcludeNoTarget
   EXPECT_EQ(get_target_state(first->name), "up");
 }
 
-using KnownIssueOfOutdatedReports = WitnessTest;
-
 // The nodes report the previous address for the last time before the epoch with the new one.
-TEST_F(KnownIssueOfOutdatedReports, ReportsAboutThePreviousAddressExcludeNoTargetAfterTheWait) {
+TEST_F(WitnessTest, ReportsAboutThePreviousAddressExcludeNoTargetAfterTheWait) {
   start(5);
   add_node("node-1");
   add_node("node-2");
@@ -266,11 +262,14 @@ TEST_F(KnownIssueOfOutdatedReports, ReportsAboutThePreviousAddressExcludeNoTarge
   second->start();
   simulation.run_for(2s);
   ASSERT_GT(get_group().epoch(), 1);
-  const std::string state = get_target_state(first->name);
-  ASSERT_THAT(state, testing::AnyOf("up", "quarantined"));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(state, "up"), "quarantined");
+  EXPECT_EQ(get_target_state(first->name), "up");
   simulation.run_for(20s);
   EXPECT_EQ(get_target_state(first->name), "up");
+
+  // These concern the new address.
+  for (const StubNode& node : nodes) node.report_unreachable({first->name});
+  simulation.run_for(200ms);
+  EXPECT_EQ(get_target_state(first->name), "quarantined");
 }
 
 TEST_F(WitnessTest, OperatorCanContinueWithOnlyAMovedDrive) {
