@@ -365,7 +365,7 @@ One file for each defect, or for a component with its earlier defects: symptom, 
 - [The status hid a node's evidence that the copies were outdated](defects/status-hid-later-epoch-of-node.md)
 - [The health was `degraded` while a salvage waited for a majority](defects/status-hid-salvage-without-majority.md)
 - [The status advised a backup for a block that an excluded replica had intact](defects/status-omitted-an-excluded-replica.md)
-- [The status showed a target before placement used it (open)](defects/status-showed-a-target-before-placement-used-it.md)
+- [The status showed a target before placement used it](defects/status-showed-a-target-before-placement-used-it.md)
 - [A stop did not flush Btrfs beside a stalled file system](defects/stop-did-not-flush-btrfs-beside-a-stalled-file-system.md)
 - [A stop did not flush a Btrfs in another mount namespace, or an image in a file](defects/stop-did-not-flush-btrfs-in-another-namespace.md)
 - [A stop during a restart or a start skipped the flush of a mounted volume](defects/stop-during-a-restart-skipped-the-flush.md)

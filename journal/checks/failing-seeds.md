@@ -318,7 +318,7 @@ Six of 137,024 seeds failed: the four above, and the first two below. The other 
 | Seed | Check | Cause | State |
 |---|---|---|---|
 | 300005008809 | healing | Product bug. An attachment refused its intact group after a metadata recovery. | [open](../defects/attachment-refused-a-group-after-an-unused-epoch.md) |
-| 300002011420 | L9 | Product bug. The status showed the end of a target's exclusion, and a volume creation still lacked that target. | [open](../defects/status-showed-a-target-before-placement-used-it.md) |
+| 300002011420 | L9 | Product bug. The status showed the end of a target's exclusion, and a volume creation still lacked that target. | [fixed](../defects/status-showed-a-target-before-placement-used-it.md) |
 | 224000300725 | healing | Product bug. A drive that had returned from a hang was excluded at once. | [fixed](../defects/returned-drive-was-excluded-for-an-old-request.md) |
 | 224000301252 | continuity | Mistake of the oracle. The fences of two peers were incomplete, because groups were unavailable, so a resend was refused as documented. | An attachment counts until its fence is complete. |
 

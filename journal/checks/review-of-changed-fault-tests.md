@@ -26,7 +26,7 @@ The reviewer read each correction.
 | `KnownIssueOfSlowWrites` | Any error counts. | `kTimeout` |
 | The simulated operator's `--accept-mixed-volumes` (f13f68c9) | It passed that flag on any request. | Each named volume must have several groups, of which one is set aside. |
 | `KnownIssueOfFullHolders` | It expects an internal request, and its read succeeds. | The read that fails with "no space". |
-| The simulator's creation of a volume (2eee1c6a) | It repeated a failed creation after any exclusion of a target, which hid a race of the product. | The retry is gone, and `KnownIssueOfEndedExclusions` shows the race. |
+| The simulator's creation of a volume (2eee1c6a) | It repeated a failed creation after any exclusion of a target, which hid a race of the product. | The retry is gone, and the race is fixed (`EndedExclusionTest`). |
 | The simulated operator's `--set-aside` (f13f68c9) | That refusal had been a violation, and was accepted also without a write in the second history. | It needs a version of the skipped epoch, for which [no fix exists](checked-exclusions.md#operator-commands). `KnownIssueOfUnusedEpochs` shows the other case. |
 
 ## As strict

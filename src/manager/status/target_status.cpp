@@ -54,10 +54,24 @@ constexpr DriveFault kDriveFaults[] = {
      "it is a copy of another drive: take it out of the configuration, or stop the target and format it"},
 };
 
+// Placement reads the availability, which follows the end of an exclusion by up to a second.
+bool is_exclusion_in_effect(const Drive& drive, TimePoint end_time, TimePoint now) {
+  return now < end_time || (drive.availability == Availability::kExcluded && !drive.stored->is_stopping() &&
+                            end_time == std::max(drive.excluded_until, drive.target->excluded_until));
+}
+
+bool is_target_excluded(const Target& target, TimePoint now) {
+  return std::ranges::any_of(target.drives, [&](const auto& entry) {
+    return is_exclusion_in_effect(*entry.second, target.excluded_until, now);
+  });
+}
+
 DriveState get_drive_state(const Drive& drive, TimePoint now) {
   if (drive.shard == nullptr || drive.shard->is_unresponsive) return DriveState::kDown;
   if (drive.is_stopped()) return DriveState::kStopped;
-  if (drive.report.health() == pb::DRIVE_HEALTH_HUNG || now < drive.excluded_until) return DriveState::kHung;
+  if (drive.report.health() == pb::DRIVE_HEALTH_HUNG ||
+      is_exclusion_in_effect(drive, drive.excluded_until, now))
+    return DriveState::kHung;
   if (drive.report.health() != pb::DRIVE_HEALTH_OK) return DriveState::kFailed;
   if (drive.stored->is_slow()) return DriveState::kSlow;
   if (drive.stored->is_draining()) return is_needed(&drive) ? DriveState::kDraining : DriveState::kDrained;
@@ -186,7 +200,7 @@ class TargetInspector {
       add_problem(pb::PROBLEM_CAUSE_TARGET_SEALED, "is sealed and serves no IO", "restart it");
     } else if (parse_target_state(status_.state()) == TargetState::kQuarantined && !has_dns_failure()) {
       add_problem(pb::PROBLEM_CAUSE_TARGET_QUARANTINED,
-                  now_ < target_.excluded_until ? "is unreachable for nodes" : "fails repeatedly",
+                  is_target_excluded(target_, now_) ? "is unreachable for nodes" : "fails repeatedly",
                   "check its log and its network; it is admitted again after a delay");
     }
   }
@@ -335,9 +349,9 @@ TargetState get_target_state(const Target& target, TimePoint now) {
   if (std::ranges::all_of(drives, &Drive::is_stopped)) return TargetState::kStopped;
   if (std::ranges::all_of(drives, [](const Drive* drive) { return drive->stored->is_stopping(); }))
     return TargetState::kStopping;
-  if (now < target.excluded_until ||
-      std::ranges::all_of(
-          drives, [](const Drive* drive) { return drive->availability == Availability::kQuarantined; })) {
+  if (is_target_excluded(target, now) || std::ranges::all_of(drives, [](const Drive* drive) {
+        return drive->availability == Availability::kQuarantined;
+      })) {
     return TargetState::kQuarantined;
   }
   if (!std::ranges::all_of(drives, [](const Drive* drive) { return drive->stored->is_draining(); }))

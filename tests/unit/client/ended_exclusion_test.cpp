@@ -1,12 +1,10 @@
 // The end of the exclusion of a target that nodes could not reach.
-#include <gtest/gtest-spi.h>
-
 #include "unit/client/client_fixture.h"
 
 namespace twinblock {
 namespace {
 
-class KnownIssueOfEndedExclusions : public ClientTest {
+class EndedExclusionTest : public ClientTest {
  protected:
   bool is_excluded() {
     pb::AdminRequest request;
@@ -16,7 +14,7 @@ class KnownIssueOfEndedExclusions : public ClientTest {
   }
 };
 
-TEST_F(KnownIssueOfEndedExclusions, VolumeUsesATargetThatTheStatusShowsAsUp) {
+TEST_F(EndedExclusionTest, VolumeUsesATargetThatTheStatusShowsAsUp) {
   const sim::Process& target_process = get_replica_target(0).process;
   pb::UpdateVolume update;
   update.set_copy_count(3);
@@ -35,20 +33,15 @@ TEST_F(KnownIssueOfEndedExclusions, VolumeUsesATargetThatTheStatusShowsAsUp) {
   }
   fabric_.heal();
   for (int count = 0; count < 10'000 && is_excluded(); ++count) simulation_.run_for(10ms);
+  ASSERT_FALSE(is_excluded());
 
   pb::AdminRequest request;
   request.mutable_create_volume()->set_name("second");
   request.mutable_create_volume()->set_size_bytes(1 << 20);
   request.mutable_create_volume()->set_copy_count(3);
-  const auto create_volume = [&] {
-    return simulation_.run_task(admin_connection_->call_admin(request, administrator_.get_time() + 30s))
-        .get_code();
-  };
-  const ErrorCode code = create_volume();
-  simulation_.run_for(1100ms);
-  ASSERT_TRUE(code == ErrorCode::kOk ||
-              (code == ErrorCode::kUnavailable && create_volume() == ErrorCode::kOk));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(code, ErrorCode::kOk), "code");
+  EXPECT_EQ(simulation_.run_task(admin_connection_->call_admin(request, administrator_.get_time() + 30s))
+                .get_code(),
+            ErrorCode::kOk);
 }
 
 }  // namespace
