@@ -246,7 +246,9 @@ Task<Status> GroupChannel::probe_replicas(const IoContext& io, VolumeId volume_i
 
 Task<Status> GroupChannel::contact_replicas(const IoContext& io, VolumeId volume_id) {
   const std::lock_guard lock(writes_.mutex);
-  if (!io_state_.is_exclusive || has_exclusive_token()) return probe_replicas(io, volume_id);
+  // A token needs write access, and a refusal has no clock for the check of hidden pauses (F4).
+  if (!io_state_.is_exclusive || !io_state_.requester.can_write || has_exclusive_token())
+    return probe_replicas(io, volume_id);
   return acquire_exclusive_token(io,
                                  {.group_id = group_->get_id(), .layer_id = get_first_layer_id(volume_id)});
 }
