@@ -271,6 +271,7 @@ One file for each defect, or for a component with its earlier defects: symptom, 
 - [Without systemd, the package's removal was accepted during a restart of the daemon](defects/package-removal-ignored-a-restart-without-systemd.md)
 - [The package's removal took the devices from under mounted file systems](defects/package-removal-took-devices-from-mounted-file-systems.md)
 - [A revocation by name missed a credential that was issued after a short write](defects/partial-line-of-issued-credentials.md)
+- [A remote NVMe host could not take over a reserved exclusive volume](defects/pause-check-needed-write-access.md)
 - [A planned restart forgot the writes that a relay may forward late](defects/planned-restart-forgot-overtaken-writes.md)
 - [A planned stop ended the majority beside two dead targets](defects/planned-stop-ended-the-majority-beside-dead-targets.md)
 - [Defects: addresses, resource limits and etcd](defects/platform.md)
@@ -321,6 +322,7 @@ One file for each defect, or for a component with its earlier defects: symptom, 
 - [A resend from a deep queue, or beside an open connection, replaced newer data](defects/resend-from-a-deep-queue-replaced-newer-data.md)
 - [A resend from behind a relay that had buffered over 512 replies replaced newer data](defects/resend-from-behind-a-buffering-relay-replaced-newer-data.md)
 - [A resend behind a half-open relay missed its unparsed original](defects/resend-missed-an-unparsed-original.md)
+- [A resend replaced a sector that a late reader had seen (open)](defects/resend-replaced-a-sector-that-a-late-reader-had-seen.md)
 - [A resize during an attach never reached the device](defects/resize-during-an-attach-missed-the-device.md)
 - [A restart copied a target's groups to the drive of its first shard](defects/restart-copied-groups-to-another-shard.md)
 - [`target restart` ended the last copy on a silent target](defects/restart-ended-the-last-copy-on-a-silent-target.md)
@@ -377,6 +379,7 @@ One file for each defect, or for a component with its earlier defects: symptom, 
 - [The target list carried descriptors that nothing had checked](defects/target-list-carried-unchecked-descriptors.md)
 - [Defects: the target and its drives](defects/target.md)
 - [A test blamed a paused target for a write of its successor](defects/test-blamed-the-paused-owner-for-a-write-of-its-successor.md)
+- [A test's pause inside a clock read stepped the clock back](defects/test-pause-inside-a-clock-read-stepped-the-clock.md)
 - [Defects: the test tools](defects/tests.md)
 - [Third copies used up the rebuild reserve](defects/third-copies-used-the-rebuild-reserve.md)
 - [Two exports shared one file of write records](defects/two-exports-shared-one-file-of-write-records.md)

@@ -4,7 +4,8 @@ import errno
 
 import pytest
 
-from frontend_support import Daemon
+from frontend_support import Daemon, run_program
+from harness.known_issue import expect_defect, known_issue
 from harness.machine import wait_until
 from pipelined_nbd_support import (
     BLOCK_SIZE,
@@ -134,3 +135,30 @@ def test_resend_does_not_replace_the_write_of_a_node_whose_fence_is_incomplete(c
     client = PipelinedNbdClient(server.socket_path)
     assert client.write_bytes(OLD_BLOCK) == errno.EIO
     assert client.read_bytes() == NEW_BLOCK
+
+
+def has_unsent_block(source_host):
+    """Whether the send queue of a TCP socket of `source_host` has at least BLOCK_SIZE bytes."""
+    lines = run_program("ss", "--tcp", "--numeric", "--no-header", "src", source_host).splitlines()
+    return any(int(line.split()[2]) >= BLOCK_SIZE for line in lines)
+
+
+@known_issue("a node that attaches during a resend can see a sector write that the resend then replaces")
+def test_resend_keeps_the_sector_that_a_late_reader_has_seen(cluster):
+    source_host = "127.4.0.2"
+    server = cluster.serve(cluster.create_volume("volume"), source_host=source_host)
+    client = PipelinedNbdClient(server.socket_path)
+    abandon_write(server.socket_path, OLD_BLOCK)
+    assert client.write_bytes(NEW_BLOCK[:512], 512) == 0
+    cluster.network.cut([source_host], ["127.3.0.0/24"])
+    client.send_write(OLD_BLOCK)
+    wait_until(lambda: has_unsent_block(source_host), "the transmission of the resend")
+    reader = PipelinedNbdClient(cluster.serve("volume", node="other", mode="read-only").socket_path)
+    mixed_block = OLD_BLOCK[:512] + NEW_BLOCK[:512] + OLD_BLOCK[1024:]
+    assert reader.read_bytes() == mixed_block
+    cluster.network.heal()
+    assert client.receive_reply()[0] in (0, errno.EIO)
+    data = reader.read_bytes()
+    assert data in (mixed_block, OLD_BLOCK)
+    with expect_defect():
+        assert data == mixed_block
