@@ -32,7 +32,7 @@ class GroupChannel {
   Task<Status> update_block(const IoContext& io, BlockUpdate update);
   // One round trip to every replica.
   Task<Status> probe_replicas(const IoContext& io, VolumeId volume_id);
-  // The same, but an exclusive attachment takes its token with it.
+  // The same, but an exclusive attachment with write access takes its token with it.
   Task<Status> contact_replicas(const IoContext& io, VolumeId volume_id);
 
  private:
