@@ -23,4 +23,5 @@ from which a recovery took the record would serve, and was not built.
 
 **Cost.** None.
 
-**Test.** `EarlierLeaderTest`, and the tester's script for the first case.
+**Test.** `EarlierLeaderTest`, and the tester's script for the first case. On real processes with a leader of 1.2.0, the second case failed without the fix and passed with it,
+also with a forced recovery in between.
