@@ -233,6 +233,7 @@ One file for each defect, or for a component with its earlier defects: symptom, 
 - [A lower copy count deleted the only intact copy of some blocks](defects/lower-copy-count-deleted-only-copy.md)
 - [A lower copy count could drop the only preserved version of a lost block](defects/lower-copy-count-dropped-preserved-versions.md)
 - [A lower fence timeout fenced a silent node](defects/lower-fence-timeout-fenced-a-silent-node.md)
+- [A manager crash during the bootstrap left the cluster unavailable](defects/manager-crash-during-the-bootstrap-left-the-cluster-unavailable.md)
 - [Defects: placement and failure detection](defects/manager.md)
 - [A map repair lost intact blocks after the reboot of a replacement](defects/map-repair-ignored-a-rebooted-replacement.md)
 - [A cut of most nodes fenced them before contact returned](defects/mass-silence-fenced-before-contact-returned.md)
