@@ -315,6 +315,7 @@ One file for each defect, or for a component with its earlier defects: symptom, 
 - [A renamed drive could not be removed](defects/renamed-drive-could-not-be-removed.md)
 - [A reordered resend from a deep queue behind a relay replaced newer data](defects/reordered-resend-from-a-deep-queue-replaced-newer-data.md)
 - [The repair of lost marks made unwritten blocks unacceptable](defects/repaired-marks-lost-unwritten-blocks.md)
+- [A repeated `volume apply` reported a change that a group had missed](defects/repeated-apply-reported-a-change-that-a-group-had-missed.md)
 - [A repeated `volume apply` reported a change that no drive had](defects/repeated-apply-reported-an-unstored-change.md)
 - [A repeated drive removal skipped the reload](defects/repeated-drive-removal-skipped-the-reload.md)
 - [A repeated `drive replace` did not recognize its own drive](defects/repeated-drive-replacement-did-not-recognize-its-drive.md)

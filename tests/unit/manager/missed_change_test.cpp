@@ -42,6 +42,10 @@ class MissedChangeTest : public RecoveryFixture {
     simulation.run_for(2s);
   }
 
+  bool is_volume_confirmed() {
+    return expect_admin("list_volumes { settings: true }").volumes(0).is_confirmed();
+  }
+
   std::array<std::vector<StubTarget*>, 2> group_targets;
 };
 
@@ -77,6 +81,28 @@ TEST_F(MissedChangeTest, ChangeThatDoesNotFitInTheTargetListWaitsForTheGroup) {
   EXPECT_FALSE(update->has_value());
   start_targets(group_targets[1]);
   EXPECT_TRUE(wait_for_success(update));
+}
+
+// `volume apply` sends nothing for a confirmed volume that matches its declaration.
+TEST_F(MissedChangeTest, ChangeThatDoesNotFitIsUnconfirmedUntilTheGroupReturns) {
+  enlarge_descriptor();
+  ASSERT_TRUE(is_volume_confirmed());
+  EXPECT_EQ(run_admin("update_volume { name: 'v' is_protected: true }").get_code(), ErrorCode::kTimeout);
+  EXPECT_FALSE(is_volume_confirmed());
+  start_targets(group_targets[1]);
+  ASSERT_TRUE(complete_copies());
+  EXPECT_TRUE(is_volume_confirmed());
+}
+
+TEST_F(MissedChangeTest, ChangeIsUnconfirmedUntilAMajorityHasIt) {
+  StubTarget& spare =
+      *std::ranges::find_if(targets, [](const StubTarget& target) { return target.volumes.empty(); });
+  spare.is_holding_updates = spare.is_holding_votes = true;
+  EXPECT_EQ(run_admin("update_volume { name: 'v' is_protected: true }").get_code(), ErrorCode::kTimeout);
+  EXPECT_FALSE(is_volume_confirmed());
+  spare.release_updates();
+  expect_admin("update_volume { name: 'v' }");
+  EXPECT_TRUE(is_volume_confirmed());
 }
 
 TEST_F(MissedChangeTest, TargetListKeepsTheLastDescriptorThatFits) {
