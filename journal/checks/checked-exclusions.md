@@ -79,7 +79,7 @@ Two premises hold throughout: a power loss from which all replicas return needs 
 |---|---|---|
 | A salvage marks the intact content below a fenced write as lost | Fixed | `HalfWriteTest.SalvageKeepsTheContentBelowAFencedWrite` |
 | The same for a discard, or beyond the limits of that proof | **Bug** | The [entry](../defects/salvage-lost-the-content-below-a-fenced-write.md) names a record that would serve for each case, except where the acknowledged data itself is gone. An acceptance returns the content. |
-| A salvage loses blocks after a replacement has rejoined over 16 times | **Bug** | A longer list of intervals serves. An acceptance returns the content. |
+| A salvage loses blocks after a replacement has rejoined over 16 times | Fixed, and a **bug** beyond 64 alternations | `ReceivedIntervalsTest`. A longer list of intervals serves. An acceptance returns the content. |
 | `--accept-unproven-blocks` skips an acknowledged write that it has | Fixed | `HalfWriteTest.AcceptanceSelectsAWriteWhoseResendWasAcknowledged` |
 | It returns old data, zeros or a fenced write | Operator's acceptance | The write that would decide is on no remaining drive, and the default is a read error. |
 | `--accept-total-loss`, `--assume-lost`, or the removal of a needed target | Operator's acceptance | Each states that a source will not return. The salvage keeps the versions that it reaches. |

@@ -1,6 +1,7 @@
 // R5: the history of a replacement that rejoins more often than the metadata lists intervals.
 #include <gtest/gtest-spi.h>
 
+#include "io/commit_counters.h"
 #include "protocol/salvage_record.h"
 #include "unit/manager/manager_fixture.h"
 
@@ -16,10 +17,13 @@ class ReceivedIntervalsTest : public MirrorFixture {
     simulation.run_for(3s);
   }
 
-  void restart_replacement() {
+  void restart_replacement(void (StubTarget::*stop)() = &StubTarget::crash) {
     StubTarget& replacement = get_replica_target(1);
-    replacement.crash();
+    (replacement.*stop)();
     simulation.run_for(1s);
+    // A real target limits its history.
+    auto& starts = *replacement.drives.front().history.mutable_starts();
+    if (starts.size() >= kMaxWitnessedIncarnationCount) starts.DeleteSubrange(0, 1);
     replacement.start();
     simulation.run_for(70s);
   }
@@ -60,17 +64,23 @@ TEST_F(ReceivedIntervalsTest, TwentyRestartsOfTheOnlyReplacementLeaveNoGap) {
   EXPECT_TRUE(has_salvage_complete_history());
 }
 
-TEST_F(ReceivedIntervalsTest, TwoReplacementsThatAlternateTwentyTimesLeaveNoGap) {
+TEST_F(ReceivedIntervalsTest, SeventyRebootsOfTheOnlyReplacementLeaveNoGap) {
+  remove_first_replica(3);
+  for (int count = 0; count < 70; ++count) restart_replacement(&StubTarget::lose_power);
+  EXPECT_TRUE(has_salvage_complete_history());
+}
+
+TEST_F(ReceivedIntervalsTest, TwoReplacementsThatAlternateFortyTimesLeaveNoGap) {
   remove_first_replica(5);
-  for (int count = 0; count < 20; ++count) restart_replacement();
+  for (int count = 0; count < 40; ++count) restart_replacement();
   EXPECT_TRUE(has_salvage_complete_history());
 }
 
 using KnownIssueOfReceivedIntervals = ReceivedIntervalsTest;
 
-TEST_F(KnownIssueOfReceivedIntervals, TwoReplacementsThatAlternateFortyTimesLeaveNoGap) {
+TEST_F(KnownIssueOfReceivedIntervals, TwoReplacementsThatAlternate140TimesLeaveNoGap) {
   remove_first_replica(5);
-  for (int count = 0; count < 40; ++count) restart_replacement();
+  for (int count = 0; count < 140; ++count) restart_replacement();
   const bool has_gap = !has_salvage_complete_history();
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_gap), "has_gap");
 }
