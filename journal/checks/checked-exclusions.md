@@ -31,7 +31,7 @@ Two premises hold throughout: a power loss from which all replicas return needs 
 | All targets with a block's copies are lost | Outside the promises | They cover the loss of one. Reads fail. |
 | A corrupt, half-written block is torn after a restart of its holder | Fixed | `HalfWriteTest.ReturnedMirrorDisprovesACorruptWriteAfterARestartOfItsHolder` |
 | The same if the holder has no witness | No fix exists | It equals an image of the holder from before a read returned the write. The holder's record is in that image, and one at the manager would make that read need a manager. The read fails, and an acceptance returns the previous content. |
-| The same after over 64 ranges | **Bug** | A longer list serves, as the [entry](../defects/restart-tore-a-block-with-an-unread-corrupt-write.md) says. |
+| The same after over 64 ranges | Fixed for the adjacent blocks of one request, and otherwise a **bug** | A longer list serves, as the [entry](../defects/restart-tore-a-block-with-an-unread-corrupt-write.md) says. |
 | A displaced former replica is deleted although it has an unreadable block | Fixed | `DisplacedReplicaTest`. A target of an earlier release reports only the number of such blocks. |
 | `drive unlock` opens a copy, and neither device has a hardware id | No fix exists for a current copy | It equals the original after a reboot has renumbered it, which needs no operator. An outdated copy differs from that, so a counter beside the key would serve, and that part is a **bug**. |
 | It refuses a disk that has got its first hardware id, or whose former name a hung disk has | No fix exists | The disk equals a copy with an id, or one beside its hung original. The refusal destroys nothing, and one command ends it. |

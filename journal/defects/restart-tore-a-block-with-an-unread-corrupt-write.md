@@ -21,11 +21,21 @@ and assumed all blocks after a restart.
 **Tests.** `HalfWriteTest.ReturnedMirrorDisprovesACorruptWriteAfterARestartOfItsHolder`, which was an expected failure, and the two tests
 `CorruptWriteThatWasRead...IsTorn` beside it.
 
+## One large write filled the list
+
+**Found by** a model, by reading. Each data block is a run of its own, so one read of 65 half-written blocks, 260 KiB, made the holder assume all blocks.
+
+**Fix.** The adjacent blocks of one read or settle form one range, and a range within a listed one adds nothing. That is exact, and needs no further commit.
+
+**Rejected, by argument.** Joining across requests costs a commit for each extension, without a bound. Wider ranges on an overflow still tear the blocks between scattered reads.
+
+**Tests.** `HalfWriteTest.ReturnedMirrorDisprovesACorruptWriteAfterReadsOfALargeOtherOne`, which was an expected failure, and `CorruptBlockAtTheEndOfALargeReadIsTorn`.
+
 ## What remains torn
 
 - **The holder has no witness.** In one history it loses power with the write unread. In the other an image is taken, a read returns the write, its node
   ends, and the image is restored. The drives, the metadata and the counters are equal. A record on the holder is restored with it, the group has no other
   member, and a record at the manager would make reads need a manager (G7). The previous content is wrong in the second history, so both get the error.
-- **Over 64 ranges were revealed in one epoch.** A longer list would serve, for a commit per range.
+- **Over 64 ranges were revealed in one epoch,** by separate requests or with gaps. A longer list would serve, for a commit per range.
 
 `KnownIssueOfCorruptHalfWrites` shows both.

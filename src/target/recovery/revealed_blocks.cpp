@@ -2,11 +2,29 @@
 
 #include <algorithm>
 #include <ranges>
+#include <vector>
 
 #include "protocol/versioned_range.h"
 #include "target/recovery/replica_context.h"
 
 namespace twinblock {
+namespace {
+
+// Each data block is a run of its own, so a large write would otherwise fill the list.
+std::vector<BlockRange> join_selected_runs(const SegmentId& segment, RunSpan runs, const auto& is_selected) {
+  std::vector<BlockRange> ranges;
+  for (const BlockRun& run : runs) {
+    if (!is_selected(run)) continue;
+    if (!ranges.empty() && ranges.back().get_end_block() == run.first_block) {
+      ranges.back().block_count += run.block_count;
+    } else {
+      ranges.push_back(get_run_range(segment, run));
+    }
+  }
+  return ranges;
+}
+
+}  // namespace
 
 void RevealedBlocks::RangeEpochs::add_all_blocks(Epoch epoch) {
   untracked_epoch = std::max(untracked_epoch, epoch);
@@ -14,7 +32,12 @@ void RevealedBlocks::RangeEpochs::add_all_blocks(Epoch epoch) {
 }
 
 bool RevealedBlocks::RangeEpochs::add_range(const BlockRange& range, Epoch epoch) {
-  if (epoch <= untracked_epoch || epoch <= epochs[range]) return false;
+  const auto covers_range = [&](const auto& entry) {
+    const auto& [listed, listed_epoch] = entry;
+    return epoch <= listed_epoch && listed.segment == range.segment &&
+           listed.first_block <= range.first_block && range.get_end_block() <= listed.get_end_block();
+  };
+  if (epoch <= untracked_epoch || std::ranges::any_of(epochs, covers_range)) return false;
   epochs[range] = epoch;
   if (epochs.size() > max_range_count) add_all_blocks(std::ranges::min(std::views::values(epochs)));
   return true;
@@ -57,23 +80,23 @@ void RevealedBlocks::add_range(const BlockRange& range, Epoch epoch) {
 }
 
 void RevealedBlocks::record_settled_runs(const RequestHeader& header, RunSpan runs) {
-  for (const BlockRun& run : runs) {
-    if (get_creation_epoch(run.version) < header.epoch &&
-        stored_ranges_.add_range(get_run_range(header.range.segment, run), header.epoch))
-      ++change_count_;
+  const auto is_old = [&](const BlockRun& run) { return get_creation_epoch(run.version) < header.epoch; };
+  for (const BlockRange& range : join_selected_runs(header.range.segment, runs, is_old)) {
+    if (stored_ranges_.add_range(range, header.epoch)) ++change_count_;
   }
 }
 
 Token RevealedBlocks::record_read(const RequestHeader& header, RunSpan runs) {
   const BlockRange& range = header.range;
   if (header.read_mode != ReadMode::kMetadata || header.attachment_id != AttachmentId{}) {
-    for (const BlockRun& run : runs) {
-      if (!run.has_flag(kRunUnsettled) || Epoch{run.applied_epoch} >= header.epoch) continue;
+    const auto is_revealed = [&](const BlockRun& run) {
+      if (!run.has_flag(kRunUnsettled) || Epoch{run.applied_epoch} >= header.epoch) return false;
       // Beside a probe, another member returns the data, unless none has it.
-      if (header.read_mode == ReadMode::kData ? run.has_data()
-                                              : !unreadable_blocks_.contains(range.segment, run))
-        add_range(get_run_range(range.segment, run), header.epoch);
-    }
+      return header.read_mode == ReadMode::kData ? run.has_data()
+                                                 : !unreadable_blocks_.contains(range.segment, run);
+    };
+    for (const BlockRange& revealed : join_selected_runs(range.segment, runs, is_revealed))
+      add_range(revealed, header.epoch);
     return {};
   }
   if (range.block_count != 1 || runs.empty() || !runs.front().has_flag(kRunDamaged)) return {};

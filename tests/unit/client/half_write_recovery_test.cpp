@@ -363,11 +363,36 @@ TEST_F(KnownIssueOfCorruptHalfWrites, ReturnedMirrorDisprovesOneAfterARebootOfIt
   expect_needless_tear();
 }
 
-TEST_F(KnownIssueOfCorruptHalfWrites, ReturnedMirrorDisprovesOneAfterReadsOfManyOthers) {
+TEST_F(KnownIssueOfCorruptHalfWrites, ReturnedMirrorDisprovesOneAfterSeparateReadsOfManyOthers) {
   const Bytes other_data = make_bytes(0x55, 65 * kBlockSize);
   serve_half_write_alone(other_data);
-  ASSERT_TRUE(read_bytes(attach(pb::ATTACHMENT_MODE_READ_ONLY), 0, other_data.size()) == other_data);
+  Client& reader = attach(pb::ATTACHMENT_MODE_READ_ONLY);
+  for (uint64_t offset_bytes = 0; offset_bytes < other_data.size(); offset_bytes += kBlockSize)
+    ASSERT_TRUE(read_bytes(reader, offset_bytes) == make_bytes(0x55));
   expect_needless_tear();
+}
+
+TEST_F(HalfWriteTest, ReturnedMirrorDisprovesACorruptWriteAfterReadsOfALargeOtherOne) {
+  const Bytes other_data = make_bytes(0x55, 65 * kBlockSize);
+  serve_half_write_alone(other_data);
+  Client& reader = attach(pb::ATTACHMENT_MODE_READ_ONLY);
+  ASSERT_TRUE(read_bytes(reader, 0, other_data.size()) == other_data);
+  for (uint64_t offset_bytes = 0; offset_bytes < other_data.size(); offset_bytes += kBlockSize)
+    ASSERT_TRUE(read_bytes(reader, offset_bytes) == make_bytes(0x55));
+  restart_holder_and_corrupt_write();
+  EXPECT_TRUE(read_block() == make_bytes(kOldValue));
+}
+
+TEST_F(HalfWriteTest, CorruptBlockAtTheEndOfALargeReadIsTorn) {
+  Bytes other_data = make_bytes(0x55, 8 * kBlockSize);
+  std::ranges::copy(new_data_, other_data.end() - kBlockSize);
+  serve_half_write_alone(other_data);
+  Client& reader = attach(pb::ATTACHMENT_MODE_READ_ONLY);
+  ASSERT_TRUE(read_bytes(reader, 0, other_data.size()) == other_data);
+  restart_holder_and_corrupt_write();
+  read_bytes(reader, other_data.size() - kBlockSize);
+  EXPECT_EQ(statuses_.back()->get_code(), ErrorCode::kDataLoss);
+  EXPECT_TRUE(read_block() == make_bytes(kOldValue));
 }
 
 TEST_F(HalfWriteTest, CorruptWriteThatWasReadBeforeARestartOfItsHolderIsTorn) {
