@@ -50,5 +50,10 @@ an overlap of two discards over several blocks is not listed. A return to P woul
 | List the replaced zeros for each block | The list then grows with the size of a discard, also for blocks without data, and its space is bounded. |
 | Record the overlap among the superseded writes | It must be durable before the discard is, which puts a read and a commit before each discard. |
 | Mark an unsettled discard whose range had no zeros in the overlays and no listed version | It seems sound. It changes the checkpoint, and the mark must come out equal in every replay. It covers only blocks with data. |
+| List one block of each overlap of two discards, and return only in a segment without listed zeros | A settled write of that block frees the entry, while the others still need it. |
+| Return only if the range had no unsettled block at the discard | A settled discard in the overlay hides P in its map page, and W then replaces that discard without a trace. |
 
-The last is the one to try. `KnownIssueOfFencedWrites` shows the discard, the repairs of other blocks, and the collapsed list.
+Each design also needs a return of whole ranges. The present one takes two commits for each block within the activation of the salvage, which the manager awaits for 5 s, and one discard
+can cover a million blocks.
+
+The mark is the one to try. `KnownIssueOfFencedWrites` shows the discard, the repairs of other blocks, and the collapsed list.
