@@ -274,6 +274,7 @@ One file for each defect, or for a component with its earlier defects: symptom, 
 - [The package's removal took the devices from under mounted file systems](defects/package-removal-took-devices-from-mounted-file-systems.md)
 - [A revocation by name missed a credential that was issued after a short write](defects/partial-line-of-issued-credentials.md)
 - [A remote NVMe host could not take over a reserved exclusive volume](defects/pause-check-needed-write-access.md)
+- [After a planned restart, later replies confirmed an unread one](defects/planned-restart-confirmed-an-unread-reply.md)
 - [A planned restart forgot the writes that a relay may forward late](defects/planned-restart-forgot-overtaken-writes.md)
 - [A planned stop ended the majority beside two dead targets](defects/planned-stop-ended-the-majority-beside-dead-targets.md)
 - [Defects: addresses, resource limits and etcd](defects/platform.md)
@@ -313,6 +314,7 @@ One file for each defect, or for a component with its earlier defects: symptom, 
 - [A reload took a renamed drive for another one](defects/reload-lost-a-renamed-drive.md)
 - [A reload took a link to an open drive for another drive](defects/reload-took-a-link-for-another-drive.md)
 - [The removal of a hung encrypted drive blocked](defects/removal-of-a-hung-encrypted-drive-blocked.md)
+- [`drive remove` unlisted a serving drive that had taken the removed one's name](defects/removal-unlisted-a-drive-that-had-taken-the-name.md)
 - [A renamed drive could not be removed](defects/renamed-drive-could-not-be-removed.md)
 - [A reordered resend from a deep queue behind a relay replaced newer data](defects/reordered-resend-from-a-deep-queue-replaced-newer-data.md)
 - [The repair of lost marks made unwritten blocks unacceptable](defects/repaired-marks-lost-unwritten-blocks.md)
@@ -326,6 +328,7 @@ One file for each defect, or for a component with its earlier defects: symptom, 
 - [A resend from behind a relay that had buffered over 512 replies replaced newer data](defects/resend-from-behind-a-buffering-relay-replaced-newer-data.md)
 - [A resend behind a half-open relay missed its unparsed original](defects/resend-missed-an-unparsed-original.md)
 - [A resend replaced a sector that a late reader had seen (open)](defects/resend-replaced-a-sector-that-a-late-reader-had-seen.md)
+- [Resends to an unavailable group blocked those to other groups (open)](defects/resends-to-an-unavailable-group-blocked-other-resends.md)
 - [A resize during an attach never reached the device](defects/resize-during-an-attach-missed-the-device.md)
 - [A restart copied a target's groups to the drive of its first shard](defects/restart-copied-groups-to-another-shard.md)
 - [`target restart` ended the last copy on a silent target](defects/restart-ended-the-last-copy-on-a-silent-target.md)

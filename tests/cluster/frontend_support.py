@@ -12,6 +12,7 @@ import pytest
 from harness.machine import BINARY_DIRECTORY, wait_until
 
 HOST_NQN = "nqn.2027-01.io.twinblock.node:test"
+STRIPE_UNIT_BYTES = 128 << 10
 
 
 def run_program(*command, **options):
@@ -158,6 +159,18 @@ def mount_filesystem(cluster, device):
         yield mount_directory
     finally:
         wait_until(lambda: subprocess.run(["umount", mount_directory]).returncode == 0, "umount")
+
+
+def find_first_group(cluster):
+    """Returns the targets of the group with the lowest id, and an offset that none of them holds."""
+    volume = cluster.show_volume("volume")
+    targets_by_group = {
+        group["group_id"]: {replica["target"] for replica in group["replicas"]} for group in volume["groups"]
+    }
+    group_ids = volume["extents"][0]["group_ids"]
+    target_ids = targets_by_group[min(group_ids)]
+    index = [targets_by_group[group_id].isdisjoint(target_ids) for group_id in group_ids].index(True)
+    return target_ids, index * STRIPE_UNIT_BYTES
 
 
 def create_volumes_on_disjoint_targets(cluster):

@@ -200,10 +200,12 @@ void ExportSession::confirm_replies_beyond_queue() {
     remove_writes(relayed_writes_, reply_count_ - kMaxRelayedQueueDepth);
   while (!answered_writes_.empty() && answered_writes_.front().reply_number <= last_reply_number) {
     WriteTable::Entry& entry = answered_writes_.front();
-    if (entry.reply_end_bytes > delivered_bytes_) {
+    // The replies of the previous process end at byte 0, and may still be in the socket.
+    if (entry.reply_end_bytes >= delivered_bytes_) {
       const uint64_t sent_bytes = transport_.get_sent_bytes();
-      const uint64_t undelivered_bytes = transport_.get_undelivered_bytes().value_or(sent_bytes);
-      delivered_bytes_ = std::max(delivered_bytes_, sent_bytes - std::min(sent_bytes, undelivered_bytes));
+      const std::optional<size_t> undelivered_bytes = transport_.get_undelivered_bytes();
+      if (!undelivered_bytes || *undelivered_bytes > sent_bytes) return;
+      delivered_bytes_ = std::max(delivered_bytes_, sent_bytes - *undelivered_bytes);
       if (entry.reply_end_bytes > delivered_bytes_) return;
     }
     if (may_be_relay()) {

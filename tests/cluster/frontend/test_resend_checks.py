@@ -1,10 +1,12 @@
 """What a resend (rule F5) learns from the manager about other attachments, and how long that takes."""
 
 import errno
+import select
+import time
 
 import pytest
 
-from frontend_support import Daemon, run_program
+from frontend_support import STRIPE_UNIT_BYTES, Daemon, find_first_group, run_program
 from harness.known_issue import expect_defect, known_issue
 from harness.machine import wait_until
 from pipelined_nbd_support import (
@@ -135,6 +137,50 @@ def test_resend_does_not_replace_the_write_of_a_node_whose_fence_is_incomplete(c
     client = PipelinedNbdClient(server.socket_path)
     assert client.write_bytes(OLD_BLOCK) == errno.EIO
     assert client.read_bytes() == NEW_BLOCK
+
+
+@pytest.mark.parametrize("mode", ["exclusive", "shared"])
+def test_reply_that_is_unread_at_a_planned_restart_is_not_confirmed_by_later_ones(cluster, mode):
+    daemon = Daemon(cluster, extra_arguments=["--nbd-peers", "direct"])
+    daemon.attach(cluster.create_volume("volume"), mode=mode)
+    client = PipelinedNbdClient(daemon.socket_path)
+    client.send_write(OLD_BLOCK)
+    client.wait_for_unread_replies()
+    daemon.restart("planned")
+    flush_count = 600  # Over the assumed queue depth of 512.
+    client.socket.sendall(b"".join(client.encode_header(FLUSH, 0, 0) for _ in range(flush_count)))
+    client.wait_for_unread_replies(1 + flush_count)
+    other = PipelinedNbdClient(daemon.socket_path)
+    assert other.read_bytes() == OLD_BLOCK
+    assert other.write_bytes(NEW_BLOCK) == 0
+    client.close()
+    assert PipelinedNbdClient(daemon.socket_path).write_bytes(OLD_BLOCK) == errno.EIO
+    assert other.read_bytes() == NEW_BLOCK
+
+
+@known_issue("resends to an unavailable group take all comparison permits of a shared export")
+def test_resends_to_an_unavailable_group_delay_no_resend_to_another(start_cluster):
+    cluster = start_cluster(targets=5, groups_per_volume=2)
+    daemon = Daemon(cluster, extra_arguments=["--io-timeout", "never"])
+    daemon.attach(cluster.create_volume("volume"), mode="shared")
+    target_ids, available_offset_bytes = find_first_group(cluster)
+    unit = OLD_BLOCK * (STRIPE_UNIT_BYTES // BLOCK_SIZE)
+    group_ids = cluster.show_volume("volume")["extents"][0]["group_ids"]
+    column_index = group_ids.index(min(group_ids))
+    offsets = [(row * len(group_ids) + column_index) * STRIPE_UNIT_BYTES for row in range(40)]
+    for offset_bytes in offsets:
+        abandon_write(daemon.socket_path, unit, offset_bytes)
+    abandon_write(daemon.socket_path, OLD_BLOCK, available_offset_bytes)
+    cluster.pause(*target_ids)
+    client = PipelinedNbdClient(daemon.socket_path)
+    for offset_bytes in offsets:
+        client.send_write(unit, offset_bytes)
+    assert client.write_bytes(NEW_BLOCK, available_offset_bytes + BLOCK_SIZE) == 0
+    time.sleep(3)  # The resends first ask the manager.
+    client.send_write(OLD_BLOCK, available_offset_bytes)
+    with expect_defect():
+        assert select.select([client.socket], [], [], 10)[0]
+    assert client.receive_reply()[0] == 0
 
 
 def has_unsent_block(source_host):

@@ -6,6 +6,7 @@ from functools import partial
 
 import pytest
 
+from frontend_support import STRIPE_UNIT_BYTES, find_first_group
 from harness.known_issue import expect_defect, known_issue
 from hidden_pause_support import KEEP_ALIVE_FEATURE, SET_FEATURES, WRITE, PausableExport, restart_targets
 from library_support import READ_ONLY
@@ -15,19 +16,6 @@ from pipelined_nbd_support import NEW_BLOCK, OLD_BLOCK, PipelinedNbdClient
 KEEP_ALIVE = 0x18
 SHIFTED_CLOCK = ["unshare", "--time", "--monotonic"]
 SECTOR_SIZE = 512
-STRIPE_UNIT_BYTES = 128 << 10
-
-
-def find_first_group(cluster):
-    """Returns the targets of the group with the lowest id, and an offset that none of them holds."""
-    volume = cluster.show_volume("volume")
-    targets_by_group = {
-        group["group_id"]: {replica["target"] for replica in group["replicas"]} for group in volume["groups"]
-    }
-    group_ids = volume["extents"][0]["group_ids"]
-    target_ids = targets_by_group[min(group_ids)]
-    index = [targets_by_group[group_id].isdisjoint(target_ids) for group_id in group_ids].index(True)
-    return target_ids, index * STRIPE_UNIT_BYTES
 
 
 def test_unavailable_group_fails_no_nvme_write_to_another_group(start_cluster):

@@ -4,6 +4,7 @@ import os
 import shutil
 import signal
 import time
+import tomllib
 from pathlib import Path
 
 import pytest
@@ -169,6 +170,22 @@ def test_renamed_drive_is_removed_by_its_reported_path(start_cluster):
     cluster.run("drive", "drain", TARGET, old_path)
     cluster.run("drive", "remove", TARGET, old_path, timeout_seconds=20)
     assert list(list_drives(cluster)) == ["drive-2.img"]
+
+
+def test_removal_keeps_the_entry_of_a_drive_that_took_the_name_of_the_removed_one(start_cluster):
+    cluster = start_cluster(targets=3, drives=2, shards=1, drive_size="256M")
+    removed_uuid = list_drives(cluster)["drive-1.img"]["uuid"]
+    for old_name, new_name in [("drive-1.img", "old.img"), ("drive-2.img", "drive-1.img")]:
+        (cluster.directory / TARGET / old_name).rename(cluster.directory / TARGET / new_name)
+    config_path = cluster.directory / TARGET / "config.toml"
+    config_path.write_text(config_path.read_text().replace("drive-1.img", "old.img"))
+    reload_target(cluster, "drive-2.img", "drive-1.img")
+    cluster.run("drive", "drain", TARGET, removed_uuid)
+    assert "is now another drive" in cluster.run("drive", "remove", TARGET, removed_uuid, check=False).stderr
+    assert tomllib.loads(config_path.read_text())["drives"] == ["old.img", "drive-1.img"]
+    cluster.run("target", "restart", TARGET)
+    cluster.run("drive", "remove", TARGET, removed_uuid)
+    assert tomllib.loads(config_path.read_text())["drives"] == ["drive-1.img"]
 
 
 @needs_previous_release
