@@ -59,12 +59,12 @@ class PausableExport:
         ]
         self.paused_targets = []
         if includes_targets:
-            self.paused_targets = restart_targets(
-                cluster, cluster.list_process_ids("target"), self.daemon.launcher
+            target_ids = cluster.list_process_ids("target")
+            self.paused_targets = restart_targets(cluster, target_ids, self.daemon.launcher)
+            wait_until(
+                lambda: cluster.read_log("manager-1").count(" registered at ") >= 2 * len(target_ids),
+                "the registration of the restarted targets",
             )
-            for target in self.paused_targets:
-                wait_until(lambda: "listens on" in target.stderr_path.read_text(), "the start of a target")
-            cluster.wait_until_healthy()
         self.daemon.start()
         self.export = self.daemon.attach(cluster.create_volume("volume", fence_timeout="5m"), mode=mode)
 

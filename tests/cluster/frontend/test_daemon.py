@@ -1,6 +1,7 @@
 """The node daemon: attach, detach, planned restarts, crashes and fences."""
 
 import contextlib
+import itertools
 import os
 import signal
 import subprocess
@@ -14,6 +15,7 @@ from frontend_support import Daemon, connect_nbd, make_fio_command, make_nvme_lo
 from harness.machine import wait_until
 
 BLOCK = b"x" * 4096
+HOST_IDS = itertools.count(2)
 
 
 def assert_export_is_refused(daemon, export):
@@ -24,7 +26,9 @@ def assert_export_is_refused(daemon, export):
 
 
 def assert_nvme_connect_fails(export):
-    result = subprocess.run([*map(str, make_nvme_load_command(export))], capture_output=True, text=True)
+    """Each call is a new host, because one that retries after 0.9 s gets a controller without a namespace."""
+    command = make_nvme_load_command(export, "--host-id", next(HOST_IDS))
+    result = subprocess.run([*map(str, command)], capture_output=True, text=True)
     assert "Connect status 0x182" in result.stderr
 
 

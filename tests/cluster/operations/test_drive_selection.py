@@ -90,7 +90,8 @@ def test_replacement_after_a_swap_can_be_repeated(start_cluster, has_replica):
 
 
 def test_path_of_a_duplicate_does_not_select_its_original(start_cluster):
-    cluster = start_cluster(targets=3, drives=2, drive_size="256M")
+    # A shard refuses a clone of its own drive as failed, and the default shard count depends on the cores.
+    cluster = start_cluster(targets=3, drives=2, shards=2, drive_size="256M")
     first_path, original_path, clone_path, new_path = (
         cluster.get_drive_path("target-1", number) for number in range(1, 5)
     )

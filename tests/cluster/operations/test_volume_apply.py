@@ -95,6 +95,7 @@ def test_refused_change_does_not_stop_the_others(cluster):
 
 
 @pytest.mark.slow
+@pytest.mark.xdist_group("cpu_bound")
 def test_apply_handles_30000_volumes(start_cluster):
     cluster = start_cluster(overcommit=100)
     volumes = [{"name": f"volume-{index}", "size": "1M", "protect": True} for index in range(30000)]

@@ -11,6 +11,7 @@ VOLUME_COUNT = 1020  # With 66 KiB each, they exceed 64 MiB.
 
 
 @pytest.mark.slow
+@pytest.mark.xdist_group("cpu_bound")
 def test_restarted_targets_report_and_receive_over_64_mib_of_volume_states(start_cluster):
     cluster = start_cluster(targets=2, drive_size="1G")
     api = ApiClient(cluster, cluster.directory / "administrator.pem")

@@ -65,6 +65,7 @@ def test_light_writes_get_their_share_from_the_start_of_a_flood(start_cluster):
 
 @pytest.mark.slow
 @pytest.mark.parametrize("shared_volume_count", [1, 64])
+@pytest.mark.xdist_group("cpu_bound")
 def test_64_shared_writers_do_not_starve_beside_exclusive_volumes(start_cluster, shared_volume_count):
     """Each attachment has one write in flight. With 64 volumes, the control, each has a single writer."""
     workload = {"nodes": 64, "rate": 0, "queue_depth": 1, "max_request_blocks": 1, "hot_fraction": 0}
