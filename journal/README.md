@@ -220,7 +220,7 @@ One file for each defect, or for a component with its earlier defects: symptom, 
 - [With hundreds of large requests pending, none completed](defects/large-request-backlog.md)
 - [A list of volumes above 64 MiB was resent until the timeout](defects/large-volume-list-was-resent-for-ever.md)
 - [An encrypted drive that appeared late never opened](defects/late-encrypted-drive-never-opened.md)
-- [A late former replica was deleted with the only copy of a write](defects/late-former-replica-was-deleted-with-the-only-copy.md)
+- [A late former replica is deleted with the only copy of a write (open)](defects/late-former-replica-was-deleted-with-the-only-copy.md)
 - [A late HTTP retry reverted a later change](defects/late-http-retry-reverted-a-later-change.md)
 - [A late Keep Alive renewed a controller after a pause of the machine](defects/late-keep-alive-renewed-after-a-hidden-pause.md)
 - [libcryptsetup broke the JSON output](defects/libcryptsetup-broke-json-output.md)

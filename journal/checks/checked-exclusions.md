@@ -14,7 +14,7 @@ Two premises hold throughout: a power loss from which all replicas return needs 
 | Every copy of a write is damaged, at least one by a restore, and no witness survives | No fix exists | It equals a power loss before the write. Each record is restored too, and a wait would stop every site after a power loss. |
 | The same, but a former replica has the write and returns within 60 s | Fixed | `LateFormerReplicaTest.RestoredMembersTakeItsResentWrite` |
 | It returns later, or after a fence or a restart of all replicas | No fix exists for the old data | It equals the loss of one target and then a power loss, from which all current replicas return. A wait for the former one has no end there. A record of the resend on the members is restored with them, and one at the manager would make IO need a manager (G7). |
-| That late replica is then deleted | Fixed after the timeout, and otherwise a **bug** | `LateFormerReplicaTest.OnlyCopyOfTheWriteIsNotDeleted`. The [entry](../defects/late-former-replica-was-deleted-with-the-only-copy.md) lists the rest. |
+| That late replica is then deleted | **Bug** | It has the only copy of an acknowledged write. To keep and report it is right in both histories. |
 | One mirror is restored, and the other has a corrupt last commit in format 1 | No fix exists | A power loss tears an unacknowledged write in the same way, and the release that wrote the drive recorded no difference. Only the first start after that release is affected. |
 | The same in format 2, with a damaged watermark | Fixed | `test_restored_mirror_does_not_undo_the_write` |
 | `single_unit_records` hides the last commit | Fixed | The option is retired. `EarlierCommitFormTest`, `test_small_commits_survive_a_site_reboot`. |

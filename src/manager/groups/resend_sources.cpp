@@ -94,17 +94,6 @@ std::set<std::string> poll_absent_resend_sources(ClusterState& state, Group& gro
   return names;
 }
 
-bool is_unproven_merge(const pb::GroupRecord& record) {
-  return record.phase() == pb::GROUP_PHASE_MERGING &&
-         std::ranges::all_of(record.replicas(), &pb::Replica::is_unproven);
-}
-
-std::optional<uint32_t> find_first_unmerged_epoch(ClusterState& state, const Group& group,
-                                                  const pb::GroupRecord& next) {
-  if (!is_unproven_merge(next) || list_absent_resend_sources(state, group).empty()) return std::nullopt;
-  return get_fence_history(group).first_unfenced_epoch();
-}
-
 bool WriterPolls::query_writers(const Group& group, const Poll& poll) {
   bool have_all_finished = true;
   std::set<Node*> queried_nodes;

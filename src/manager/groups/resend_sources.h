@@ -2,7 +2,6 @@
 // members then store it. If they are all restored from earlier images, that former replica has the only copy.
 // So the group lists it until every writer has stated that it has no such write, and the metadata has the
 // commits that the writer has seen. Until then, a merge without a proof waits for the former replica too.
-// If that wait times out, the replica returns as a diverged one (M6).
 #pragma once
 
 #include "manager/outbox.h"
@@ -16,11 +15,6 @@ void erase_resend_source(ClusterState& state, Group& group, const std::string& d
 // The targets of the listed replicas that a merge would read, but cannot. Empty once the members have waited
 // for kResendSourceTimeout: the loss of a target and a later power loss must need no operator.
 std::set<std::string> poll_absent_resend_sources(ClusterState& state, Group& group);
-// Whether `record` is a merge in which no replica has a proof, so that all may be images.
-bool is_unproven_merge(const pb::GroupRecord& record);
-// If such a merge begins without a listed replica, returns the first epoch whose writes it would have taken.
-std::optional<uint32_t> find_first_unmerged_epoch(ClusterState& state, const Group& group,
-                                                  const pb::GroupRecord& next);
 
 class WriterPolls {
  public:

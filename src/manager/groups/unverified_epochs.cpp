@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "manager/groups/replica_trust.h"
-#include "manager/groups/resend_sources.h"
 #include "manager/health/diverged_replicas.h"
 #include "manager/health/drive_witnesses.h"
 #include "protocol/group_lineage.h"
@@ -15,17 +14,6 @@ constexpr int kMaxIntervalCount = 8;
 
 bool is_absent_member(const ReplicaAssignment& assignment, const pb::GroupRecord& next) {
   return assignment.is_member() && find_replica(next, assignment.drive->get_uuid()) == nullptr;
-}
-
-// It has registered between the proposal of `next` and its activation.
-bool is_omitted_resend_source(const Group& group, const ReplicaAssignment& assignment,
-                              const pb::GroupRecord& next) {
-  const Drive& drive = *assignment.drive;
-  return is_unproven_merge(next) && is_unverified_epoch(next, assignment.installed_epoch) &&
-         std::ranges::count(group.stored->resend_sources.drive_uuids(), drive.get_uuid()) > 0 &&
-         find_replica(next, drive.get_uuid()) == nullptr &&
-         assignment.progress.activation_sent < group.get_active_epoch() &&
-         !drive.has_diverged_replica(group.get_id());
 }
 
 bool is_only_confirmed(const Drive& drive, uint64_t incarnation) {
@@ -68,12 +56,10 @@ std::optional<uint32_t> find_confirmed_history(const Group& group, const pb::Gro
 
 }  // namespace
 
-void add_unverified_epochs(ClusterState& state, const Group& group, pb::GroupRecord& next) {
+void add_unverified_epochs(const Group& group, pb::GroupRecord& next) {
   auto& intervals = *next.mutable_unverified_epochs() = group.get_active().unverified_epochs();
   if (!group.has_data()) return;
-  const std::optional<uint32_t> first_epoch = next.phase() == pb::GROUP_PHASE_MERGING
-                                                  ? find_first_unmerged_epoch(state, group, next)
-                                                  : find_confirmed_history(group, next);
+  const std::optional<uint32_t> first_epoch = find_confirmed_history(group, next);
   if (!first_epoch && (group.is_served_alone() || !relies_on_confirmation(group, next))) return;
   if (intervals.size() >= kMaxIntervalCount) {
     // A wider interval only keeps more replicas.
@@ -92,9 +78,7 @@ void mark_absent_members_diverged(ClusterState& state, Group& group, const pb::G
     const Drive& drive = *assignment.drive;
     const bool has_install_record = assignment.installed_epoch >= active.epoch() ||
                                     assignment.progress.install_confirmed >= group.get_active_epoch();
-    const bool is_omitted = (is_absent_member(assignment, next) && has_install_record) ||
-                            is_omitted_resend_source(group, assignment, next);
-    if (!is_omitted || drive.shard == nullptr) continue;
+    if (!is_absent_member(assignment, next) || drive.shard == nullptr || !has_install_record) continue;
     add_diverged_replica(state, *drive.shard,
                          {.group_id = group.get_id(),
                           .drive_uuid = drive.get_uuid(),

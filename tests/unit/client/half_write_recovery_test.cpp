@@ -203,30 +203,6 @@ TEST_F(HalfWriteTest, SalvageKeepsTheContentBelowAFencedWrite) {
 class LateFormerReplicaTest : public HalfWriteTest {
  protected:
   void return_after_restore_of_members(Duration delay) {
-    ASSERT_NO_FATAL_FAILURE(restore_members());
-    simulation_.run_for(delay);
-    start_target(*first_);
-    simulation_.run_for(10s);
-  }
-
-  uint64_t get_former_replica_bytes() {
-    const pb::ClusterStatus status = get_status();
-    const auto target =
-        std::ranges::find(status.targets(), first_->process.get_name(), &pb::TargetStatus::id);
-    EXPECT_EQ(target->drives(0).state(), "up");
-    return target->drives(0).used_bytes();
-  }
-
-  void expect_diverged_former_replica() {
-    EXPECT_GE(get_former_replica_bytes(), kChunkBytes);
-    const pb::ClusterStatus status = get_status();
-    const auto problem =
-        std::ranges::find(status.problems(), pb::PROBLEM_CAUSE_DRIVE_DIVERGED, &pb::Problem::cause);
-    ASSERT_NE(problem, status.problems().end());
-    EXPECT_THAT(problem->targets(), testing::ElementsAre(first_->process.get_name()));
-  }
-
-  void restore_members() {
     add_majority();
     const PendingStatus& status = start_half_write();
     writer_->process.pause();
@@ -248,68 +224,15 @@ class LateFormerReplicaTest : public HalfWriteTest {
       start_target(*members[index]);
     }
     restart_manager();
+    simulation_.run_for(delay);
+    start_target(*first_);
+    wait_until_healthy();
   }
 };
 
 TEST_F(LateFormerReplicaTest, RestoredMembersTakeItsResentWrite) {
   ASSERT_NO_FATAL_FAILURE(return_after_restore_of_members(20s));
-  wait_until_healthy();
   EXPECT_TRUE(read_block() == new_data_);
-}
-
-TEST_F(LateFormerReplicaTest, OnlyCopyOfTheWriteIsNotDeleted) {
-  ASSERT_NO_FATAL_FAILURE(return_after_restore_of_members(70s));
-  expect_diverged_former_replica();
-  restart_manager();
-  simulation_.run_for(10s);
-  expect_diverged_former_replica();
-}
-
-TEST_F(LateFormerReplicaTest, OperatorCanServeItsWrite) {
-  ASSERT_NO_FATAL_FAILURE(return_after_restore_of_members(70s));
-  pb::AdminRequest request;
-  request.mutable_fence_node()->set_volume_name("data");
-  request.mutable_fence_node()->set_node_name(writer_->process.get_name());
-  run_admin(request);
-  for (const int index : {0, 1})
-    request.mutable_recover_metadata()->add_set_aside(get_replica_target(index).process.get_name());
-  run_admin(request);
-  simulation_.run_for(10s);
-  request.mutable_confirm_metadata()->set_accept_unproven_groups(true);
-  run_admin(request);
-  simulation_.run_for(10s);
-  request.mutable_confirm_drives();
-  run_admin(request);
-  simulation_.run_for(10s);
-  EXPECT_TRUE(read_block() == new_data_);
-}
-
-TEST_F(LateFormerReplicaTest, ReplicaThatReturnsDuringTheInstallOfTheMergeIsNotDeleted) {
-  ASSERT_NO_FATAL_FAILURE(restore_members());
-  simulation_.run_for(50s);
-  const uint32_t epoch = get_group().epoch();
-  const Duration latency = std::exchange(second_->disk->faults.latency, 700ms);
-  ASSERT_TRUE(wait_until([this] {
-    return std::ranges::count(get_status().problems(), pb::WAIT_CAUSE_UNPROVEN_REPLICA,
-                              &pb::Problem::wait_cause) == 0;
-  }));
-  start_target(*first_);
-  simulation_.run_for(300ms);
-  ASSERT_EQ(get_group().epoch(), epoch);
-  second_->disk->faults.latency = latency;
-  simulation_.run_for(20s);
-  expect_diverged_former_replica();
-}
-
-TEST_F(LateFormerReplicaTest, KeptReplicaBlocksNoWriterAndOneCommandDeletesIt) {
-  ASSERT_NO_FATAL_FAILURE(return_after_restore_of_members(70s));
-  EXPECT_EQ(write_bytes(attach(pb::ATTACHMENT_MODE_EXCLUSIVE), 0, new_data_), ErrorCode::kOk);
-  pb::AdminRequest request;
-  request.mutable_delete_diverged_replicas();
-  run_admin(request);
-  simulation_.run_for(10s);
-  EXPECT_LT(get_former_replica_bytes(), kChunkBytes);
-  wait_until_healthy();
 }
 
 using KnownIssueOfLateFormerReplicas = LateFormerReplicaTest;
@@ -320,21 +243,13 @@ TEST_F(KnownIssueOfLateFormerReplicas, RestoredMembersServeNoOldDataAfterTheirWa
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_outdated), "is_outdated");
 }
 
-TEST_F(KnownIssueOfLateFormerReplicas, PausedReplicaIsNotDeleted) {
-  add_majority();
-  delay_copies_from(*second_);
-  start_half_write();
-  writer_->process.pause();
-  first_->process.pause();
-  ASSERT_TRUE(wait_until([this] { return !get_replica_state(*first_); }));
-  fabric_.heal();
-  simulation_.run_for(1s);
-  second_->disk->faults.extra_read_latency = 0s;
-  reboot_members();
-  simulation_.run_for(70s);
-  first_->process.resume();
-  simulation_.run_for(20s);
-  const bool is_deleted = get_former_replica_bytes() < kChunkBytes;
+TEST_F(KnownIssueOfLateFormerReplicas, OnlyCopyOfTheWriteIsNotDeleted) {
+  ASSERT_NO_FATAL_FAILURE(return_after_restore_of_members(70s));
+  simulation_.run_for(10s);
+  const pb::ClusterStatus status = get_status();
+  const auto target = std::ranges::find(status.targets(), first_->process.get_name(), &pb::TargetStatus::id);
+  ASSERT_EQ(target->drives(0).state(), "up");
+  const bool is_deleted = target->drives(0).used_bytes() < kChunkBytes;
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_deleted), "is_deleted");
 }
 
