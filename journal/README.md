@@ -180,6 +180,7 @@ One file for each defect, or for a component with its earlier defects: symptom, 
 - [Equal resends timed out behind each other](defects/equal-resends-timed-out-behind-each-other.md)
 - [`replace-etcd-member` refused a corrected peer URL](defects/etcd-replacement-refused-a-corrected-peer-url.md)
 - [The replacement of an etcd member removed a running one](defects/etcd-replacement-removed-a-running-member.md)
+- [The replacement of an etcd member removed a running one whose read had timed out](defects/etcd-replacement-removed-a-slow-member.md)
 - [A standby under an exclusive-access reservation refused its intact volume](defects/excluded-standby-refused-intact-volume.md)
 - [`--exec` for a stopped target cancelled its planned stop](defects/exec-for-a-stopped-target-cancelled-its-stop.md)
 - [The exit of a libnbd proxy confirmed replies that it had never read](defects/exit-of-a-libnbd-proxy-confirmed-unread-replies.md)

@@ -84,15 +84,15 @@ Status check_etcd_replacement(const EtcdConfig& config, const std::string& name,
     member_config.endpoints = {endpoint};
     const Result<std::unique_ptr<EtcdClient>> client = EtcdClient::create(member_config);
     if (!client.is_ok()) return client.get_status();
-    // A learner refuses this read, and a member that is cut off fails it.
-    if (!read_linearizably(**client).is_ok()) continue;
+    // A member that is slow or cut off fails this read, but still answers from its own list.
+    const bool is_list_current = read_linearizably(**client).is_ok();
     const Result<json> reply =
         (*client)->send_request("cluster/member/list", json::object(), kRequestTimeout);
     if (!reply.is_ok()) continue;
     const json& members = get_etcd_array(*reply, "/members");
-    TWINBLOCK_RETURN_IF_ERROR(check_peer_url(members, name, peer_url));
+    if (is_list_current) TWINBLOCK_RETURN_IF_ERROR(check_peer_url(members, name, peer_url));
     for (const json& member : members) {
-      if (get_etcd_string(member, "/name") != name ||
+      if (get_etcd_string(member, "/name") != name || get_etcd_boolean(member, "/isLearner") ||
           get_etcd_string(member, "/ID") != get_etcd_string(*reply, "/header/member_id"))
         continue;
       return make_error(ErrorCode::kInvalidArgument, "etcd member {} is running at {}; stop it first",

@@ -40,6 +40,13 @@ def test_running_etcd_member_is_not_replaced(start_cluster):
     cluster.create_volume("after")
 
 
+def test_running_etcd_member_is_not_replaced_while_its_reads_time_out(start_cluster):
+    cluster = start_cluster(managers=3, targets=2)
+    cluster.kill("etcd-2")
+    cluster.pause("etcd-3")
+    assert_refused(add_etcd_learner(cluster, "etcd-1", read_peer_url(cluster, "etcd-1")), "stop it first")
+
+
 def test_credential_that_is_issued_after_a_short_write_is_revoked_by_name(start_cluster):
     cluster = start_cluster(targets=2)
     # As on a full disk, only 2 bytes of the next line are written.
