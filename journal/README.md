@@ -216,6 +216,7 @@ One file for each defect, or for a component with its earlier defects: symptom, 
 - [An interrupted `cluster restart` could not be repeated](defects/interrupted-rolling-restart-could-not-be-repeated.md)
 - [After a daemon crash, IO had no timeout until a manager answered](defects/io-had-no-timeout-without-a-manager.md)
 - [The key of a serving drive was destroyed](defects/key-of-a-serving-drive-was-destroyed.md)
+- [A `drive replace --size` that is killed during its format cannot be repeated as typed](defects/killed-drive-replacement-leaves-its-file.md)
 - [A discard of a very large shared volume timed out without a fault](defects/large-discard-timed-out.md)
 - [Large requests waited for the lock of another block](defects/large-io-behind-block-lock.md)
 - [With hundreds of large requests pending, none completed](defects/large-request-backlog.md)

@@ -2,7 +2,8 @@
 
 import tomllib
 
-from harness.machine import wait_until
+from harness.known_issue import expect_defect, known_issue
+from harness.machine import TWINBLOCK, wait_until
 from maintenance_support import block_copies, get_config_path, pause_until_down, start_with_one_group
 from operations_support import ApiClient, assert_refused, edit_config, issue_credential
 
@@ -89,3 +90,21 @@ def test_interrupted_replacement_can_be_repeated(start_cluster):
     cluster.network.heal()
     cluster.run(*command, size="256M")
     assert [drive["path"] for drive in cluster.get_target_status(target_ids[0])["drives"]] == [str(new_path)]
+
+
+@known_issue("the repetition refuses the file that the interrupted command has created")
+def test_replacement_can_be_repeated_after_a_kill_during_the_creation_of_its_file(start_cluster):
+    cluster = start_cluster(targets=2, drive_size="256M")
+    old_path, new_path = (cluster.get_drive_path("target-1", number) for number in (1, 2))
+    command = ["drive", "replace", "target-1", old_path, new_path, "--size", "256M"]
+    tracer = "strace -f -e trace=ftruncate -e inject=ftruncate:signal=KILL".split()
+    assert cluster.spawn("replacement", [*tracer, TWINBLOCK, *command]).wait() != 0
+    assert new_path.exists()
+
+    result = cluster.run(*command, check=False)
+    if result.returncode != 0:
+        assert_refused(result, "already exists")
+        new_path.unlink()
+        cluster.run(*command)
+    with expect_defect():
+        assert result.returncode == 0, result.stderr
