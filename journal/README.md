@@ -442,6 +442,7 @@ Reviews, simulator searches and measurements, with what they found.
 - [The 34 findings about the checks of release 1.2.0](checks/review-items-of-1.2.0.md)
 - [Review of changed fault tests](checks/review-of-changed-fault-tests.md)
 - [Review of the checks that were made strict](checks/review-of-strict-checks.md)
+- [Review of the test and CI changes for 8 cores](checks/review-of-the-changes-for-8-cores.md)
 - [The shipped settings in the simulator, and checks that had been weakened](checks/shipped-settings-and-strict-checks.md)
 - [Suspected losses on full and damaged drives](checks/suspected-losses-of-the-store.md)
 - [Suspected losses and wrong answers](checks/suspected-losses.md)

@@ -45,7 +45,7 @@ SANITIZED_SCENARIOS = [
 ]
 OTHER_SCENARIOS = [
     "BoundsPendingRequestsAndDrainsThemOnDetach",
-    "CounterOf64NodesIsExact",
+    pytest.param("CounterOf64NodesIsExact", marks=pytest.mark.xdist_group("cpu_bound")),
     "FlushReportsAFenceDuringAPause",
     "NewProcessFencesItsPredecessorByReservation",
     "PreemptionFencesTheHolder",

@@ -12,7 +12,7 @@ from pipelined_nbd_support import MIB, WRITE, PipelinedNbdClient
 @pytest.mark.skipif(
     os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") < 24 << 30, reason="needs 5 GiB of memory"
 )
-@pytest.mark.xdist_group("cpu_bound")
+@pytest.mark.exclusive
 def test_planned_restart_keeps_over_2_gib_of_partly_received_writes(cluster):
     # The daemon reads one such write for each export, whatever their total.
     names = [cluster.create_volume(f"volume-{index}", "32M") for index in range(67)]

@@ -44,7 +44,7 @@ def run_on_volumes(function, cluster, volume_names, size_bytes):
 
 
 @pytest.mark.slow
-@pytest.mark.xdist_group("cpu_bound")
+@pytest.mark.exclusive
 def test_rebuild_of_a_40_tb_target_under_64_writers(start_cluster):
     cluster = start_large_cluster(start_cluster)
     filled_names = [f"volume-{index}" for index in range(1, 7)]

@@ -287,7 +287,7 @@ def take_address_of_another_target(cluster):
     ],
 )
 def test_restart_with_changed_drives(start_cluster, change_drives):
-    cluster, history, recorder = start_loaded_cluster(start_cluster, drives=2)
+    cluster, history, recorder = start_loaded_cluster(start_cluster, drives=2, shards=2)
     cluster.kill("target-1")
     change_drives(cluster)
     cluster.start()

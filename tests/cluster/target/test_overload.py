@@ -44,6 +44,7 @@ def start_flood(start_cluster, node_count):
         yield cluster, history, recorder, flood
 
 
+@pytest.mark.xdist_group("cpu_bound")
 def test_flood_fences_and_evicts_nobody(start_cluster):
     with start_flood(start_cluster, node_count=60) as (cluster, history, recorder, flood):
         assert {group["epoch"] for group in cluster.show_volume("light")["groups"]} == {1}
@@ -56,6 +57,7 @@ def test_flood_fences_and_evicts_nobody(start_cluster):
         history.check_linearizability()
 
 
+@pytest.mark.xdist_group("cpu_bound")
 def test_light_writes_get_their_share_from_the_start_of_a_flood(start_cluster):
     with start_flood(start_cluster, node_count=200) as (_, _, recorder, _):
         summary = recorder.stop_without_errors()

@@ -367,11 +367,23 @@ TEST_F(EarlierLeaderTest, RestoredSettingOutranksTheOneBetween) {
   EXPECT_FALSE(recover_descriptors(changed, restored).volume().is_protected());
 }
 
+TEST_F(EarlierLeaderTest, RestoredSettingOfTheFirstMirrorOutranksTheOneBetween) {
+  make_descriptors(0);
+  EXPECT_FALSE(recover_descriptors(restored, changed).volume().is_protected());
+}
+
 TEST_F(EarlierLeaderTest, RestoredSettingOfARecoveredVolumeOutranksTheOneBetween) {
   make_descriptors(1);
   const pb::VolumeState recovered = recover_descriptors(changed, restored);
   EXPECT_FALSE(recovered.volume().is_protected());
   EXPECT_FALSE(recover_descriptors(changed, recovered).volume().is_protected());
+}
+
+TEST_F(EarlierLeaderTest, RestoredSettingWinsOnTheFirstMirrorToo) {
+  make_descriptors(1);
+  const pb::VolumeState recovered = recover_descriptors(restored, changed);
+  EXPECT_FALSE(recovered.volume().is_protected());
+  EXPECT_FALSE(recover_descriptors(recovered, changed).volume().is_protected());
 }
 
 TEST_F(EarlierLeaderTest, RestoredSettingOutranksARecoveryThatMissedIt) {
