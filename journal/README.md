@@ -315,6 +315,7 @@ One file for each defect, or for a component with its earlier defects: symptom, 
 - [A relayed resend after a reboot replaced newer data](defects/relayed-resend-after-a-reboot-replaced-newer-data.md)
 - [A reload took a renamed drive for another one](defects/reload-lost-a-renamed-drive.md)
 - [A reload took a link to an open drive for another drive](defects/reload-took-a-link-for-another-drive.md)
+- [`drive remove` misses the entry of a renamed drive that has failed (open)](defects/removal-missed-the-entry-of-a-renamed-failed-drive.md)
 - [The removal of a hung encrypted drive blocked](defects/removal-of-a-hung-encrypted-drive-blocked.md)
 - [`drive remove` unlisted a serving drive that had taken the removed one's name](defects/removal-unlisted-a-drive-that-had-taken-the-name.md)
 - [A renamed drive could not be removed](defects/renamed-drive-could-not-be-removed.md)

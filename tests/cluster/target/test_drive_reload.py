@@ -11,9 +11,11 @@ import pytest
 
 from drive_support import list_drive_states
 from harness.history import History
+from harness.known_issue import expect_defect, known_issue
 from harness.machine import TWINBLOCK, wait_until
 from harness.releases import PREVIOUS_TWINBLOCK, needs_previous_release
 from operations_support import edit_config
+from recovery_support import fill_volume
 
 TARGET = "target-1"
 
@@ -172,20 +174,70 @@ def test_renamed_drive_is_removed_by_its_reported_path(start_cluster):
     assert list(list_drives(cluster)) == ["drive-2.img"]
 
 
-def test_removal_keeps_the_entry_of_a_drive_that_took_the_name_of_the_removed_one(start_cluster):
-    cluster = start_cluster(targets=3, drives=2, shards=1, drive_size="256M")
-    removed_uuid = list_drives(cluster)["drive-1.img"]["uuid"]
-    for old_name, new_name in [("drive-1.img", "old.img"), ("drive-2.img", "drive-1.img")]:
+def rename_both_drives(cluster, second_name):
+    """Renames drive-1.img to old.img, and drive-2.img to second_name. Returns the UUID of the first."""
+    drive_uuid = list_drives(cluster)["drive-1.img"]["uuid"]
+    for old_name, new_name in [("drive-1.img", "old.img"), ("drive-2.img", second_name)]:
         (cluster.directory / TARGET / old_name).rename(cluster.directory / TARGET / new_name)
     config_path = cluster.directory / TARGET / "config.toml"
     config_path.write_text(config_path.read_text().replace("drive-1.img", "old.img"))
-    reload_target(cluster, "drive-2.img", "drive-1.img")
+    reload_target(cluster, "drive-2.img", second_name)
+    return drive_uuid
+
+
+def list_configured_drives(cluster):
+    return tomllib.loads((cluster.directory / TARGET / "config.toml").read_text())["drives"]
+
+
+def fail_renamed_drive(cluster):
+    fill_volume(cluster, cluster.create_volume("data", "32M"), 32 << 20)
+    assert list_drives(cluster)["drive-1.img"]["replica_count"] > 0
+    os.truncate(cluster.directory / TARGET / "old.img", 0)
+    cluster.run("volume", "verify", "data", check=False)
+    wait_for_drive(cluster, "drive-1.img", "failed")
+
+    def is_rebuilt():
+        groups = cluster.show_volume("data")["groups"]
+        return all([replica["state"] for replica in group["replicas"]] == ["in_sync"] * 2 for group in groups)
+
+    wait_until(
+        lambda: list_drives(cluster)["drive-1.img"]["replica_count"] == 0, "the removal of its replicas"
+    )
+    wait_until(is_rebuilt, "the rebuild")
+
+
+def test_removal_keeps_the_entry_of_a_drive_that_took_the_name_of_the_removed_one(start_cluster):
+    cluster = start_cluster(targets=3, drives=2, shards=1, drive_size="256M")
+    removed_uuid = rename_both_drives(cluster, "drive-1.img")
     cluster.run("drive", "drain", TARGET, removed_uuid)
     assert "is now another drive" in cluster.run("drive", "remove", TARGET, removed_uuid, check=False).stderr
-    assert tomllib.loads(config_path.read_text())["drives"] == ["old.img", "drive-1.img"]
+    assert list_configured_drives(cluster) == ["old.img", "drive-1.img"]
     cluster.run("target", "restart", TARGET)
     cluster.run("drive", "remove", TARGET, removed_uuid)
-    assert tomllib.loads(config_path.read_text())["drives"] == ["drive-1.img"]
+    assert list_configured_drives(cluster) == ["drive-1.img"]
+
+
+def test_removal_keeps_the_entry_of_a_drive_that_took_the_name_of_a_failed_one(start_cluster):
+    cluster = start_cluster(targets=3, drives=2, shards=1, drive_size="256M")
+    removed_uuid = rename_both_drives(cluster, "drive-1.img")
+    fail_renamed_drive(cluster)
+    result = cluster.run("drive", "remove", TARGET, removed_uuid, check=False)
+    assert list_configured_drives(cluster) == ["old.img", "drive-1.img"]
+    assert "is now another drive" in result.stderr
+
+
+@known_issue("`drive remove` does not find the entry of a renamed drive that is unreadable")
+def test_renamed_drive_is_removed_after_its_failure(start_cluster):
+    cluster = start_cluster(targets=3, drives=2, shards=1, drive_size="256M")
+    removed_uuid = rename_both_drives(cluster, "drive-3.img")
+    fail_renamed_drive(cluster)
+    removal = cluster.spawn("remove", [TWINBLOCK, "drive", "remove", TARGET, removed_uuid])
+    wait_until(
+        lambda: removal.popen.poll() == 0 or "has not released drive" in removal.stderr_path.read_text(),
+        "the edit of the configuration",
+    )
+    with expect_defect():
+        assert list_configured_drives(cluster) == ["drive-3.img"]
 
 
 @needs_previous_release
