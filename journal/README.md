@@ -232,6 +232,7 @@ One file for each defect, or for a component with its earlier defects: symptom, 
 - [A move within a target of release 1.1.0 gave up a copy that it could not recover](defects/local-move-on-earlier-release.md)
 - [A move within a target removed the only data of omitted blocks](defects/local-move-removed-only-data.md)
 - [A local `cluster restart` ended the etcd quorum beside a learner](defects/local-restart-ended-the-etcd-quorum-beside-a-learner.md)
+- [A write under a block lock waits for space until its healthy node is fenced](defects/locked-write-waits-for-space-until-its-node-is-fenced.md)
 - [After the loss of a daemon's files, an old NBD client reached the new export](defects/lost-state-directory-let-an-old-client-write.md)
 - [A lower copy count deleted the only intact copy of some blocks](defects/lower-copy-count-deleted-only-copy.md)
 - [A lower copy count could drop the only preserved version of a lost block](defects/lower-copy-count-dropped-preserved-versions.md)

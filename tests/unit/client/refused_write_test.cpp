@@ -311,27 +311,9 @@ TEST_P(ReservationOrderTest, WritesOfManyNodesDoNotWaitForEachOther) {
 
 INSTANTIATE_TEST_SUITE_P(EachLargerDrive, ReservationOrderTest, testing::Values(0, 1));
 
-// Three nearly full drives. The first in the order of the reservations has 5 MiB and a window, and the others
-// 1 MiB and none.
-class PausedReservationTest : public ClientTest {
+// Its functions need the volume "filler", with a copy on each drive.
+class OrderedDrivesTest : public ClientTest {
  protected:
-  void SetUp() override {
-    ClientTest::SetUp();
-    run_admin(make_wide_volume_request("filler", 64 * kMib));
-    for (Target& target : targets_) replace_disk(target, 16 * kMib);
-    do {
-      replace_disk(targets_.front(), 20 * kMib + kMib / 2);
-    } while (list_ordered_targets().front() != &targets_.front());
-    Client& filler = attach(pb::ATTACHMENT_MODE_EXCLUSIVE, 10s, "filler");
-    // New volumes are refused once the drives are full.
-    while (writers_.size() < 12) {
-      const std::string name = fmt::format("data-{}", writers_.size());
-      run_admin(make_wide_volume_request(name, 64 * kMib));
-      writers_.push_back(&attach(pb::ATTACHMENT_MODE_EXCLUSIVE, 2800ms, name));
-    }
-    ASSERT_EQ(write_bytes(filler, 0, make_bytes(1, 16 * kMib)), ErrorCode::kNoSpace);
-    ASSERT_EQ(wait_for(start_io(filler.volume->write_zeroes(0, kMib))), ErrorCode::kOk);
-  }
   void replace_disk(Target& target, uint64_t size_bytes) {
     target.shard.reset();
     target.disk = simulation_.create_disk("small", size_bytes);
@@ -348,6 +330,29 @@ class PausedReservationTest : public ClientTest {
     TWINBLOCK_CHECK(targets.size() == 3);
     const auto values = std::views::values(targets);
     return {values.begin(), values.end()};
+  }
+};
+
+// Three nearly full drives. The first in the order of the reservations has 5 MiB and a window, and the others
+// 1 MiB and none.
+class PausedReservationTest : public OrderedDrivesTest {
+ protected:
+  void SetUp() override {
+    OrderedDrivesTest::SetUp();
+    run_admin(make_wide_volume_request("filler", 64 * kMib));
+    for (Target& target : targets_) replace_disk(target, 16 * kMib);
+    do {
+      replace_disk(targets_.front(), 20 * kMib + kMib / 2);
+    } while (list_ordered_targets().front() != &targets_.front());
+    Client& filler = attach(pb::ATTACHMENT_MODE_EXCLUSIVE, 10s, "filler");
+    // New volumes are refused once the drives are full.
+    while (writers_.size() < 12) {
+      const std::string name = fmt::format("data-{}", writers_.size());
+      run_admin(make_wide_volume_request(name, 64 * kMib));
+      writers_.push_back(&attach(pb::ATTACHMENT_MODE_EXCLUSIVE, 2800ms, name));
+    }
+    ASSERT_EQ(write_bytes(filler, 0, make_bytes(1, 16 * kMib)), ErrorCode::kNoSpace);
+    ASSERT_EQ(wait_for(start_io(filler.volume->write_zeroes(0, kMib))), ErrorCode::kOk);
   }
 
   std::vector<Client*> writers_;
@@ -374,6 +379,93 @@ TEST_F(PausedReservationTest, WritesSucceedOrGetNoSpaceBeforeAReservationExpires
   std::set<ErrorCode> results;
   for (const PendingStatus* status : statuses) results.insert(wait_for(*status));
   EXPECT_EQ(results, std::set({ErrorCode::kOk, ErrorCode::kNoSpace}));
+}
+
+// The mirrors of "data" and "shared" have 64 KiB free. The third drive is full, and follows the surviving
+// mirror in the order of the reservations.
+class LockedReservationTest : public OrderedDrivesTest {
+ protected:
+  void SetUp() override {
+    OrderedDrivesTest::SetUp();
+    run_admin(make_wide_volume_request("filler", 64 * kMib));
+    for (Target& target : targets_) replace_disk(target, 20 * kMib);
+    Target& replacement = targets_.back();
+    do {
+      replace_disk(replacement, 16 * kMib);
+    } while (list_ordered_targets().front() == &replacement);
+    mirror_ = &targets_[list_ordered_targets().front() == &targets_[0] ? 1 : 0];
+    replacement.shard.reset();
+    simulation_.run_for(120s);
+    create_volume("shared", 16 * kMib);
+    start_target(replacement);
+    ASSERT_NO_FATAL_FAILURE(wait_until_healthy());
+
+    writer_ = &attach(pb::ATTACHMENT_MODE_EXCLUSIVE);
+    lock_holder_ = &attach(pb::ATTACHMENT_MODE_SHARED, 10s, "shared");
+    ASSERT_NO_FATAL_FAILURE(fill_drive(attach(pb::ATTACHMENT_MODE_EXCLUSIVE, 10s, "filler")));
+    ASSERT_NO_FATAL_FAILURE(fill_drive(*writer_));
+    ASSERT_EQ(wait_for(start_io(writer_->volume->write_zeroes(0, 64 << 10))), ErrorCode::kOk);
+    simulation_.run_for(6s);
+    ASSERT_FALSE(has_shared_replica(replacement));
+  }
+
+  void fill_drive(Client& client) {
+    uint64_t offset_bytes = 0;
+    for (const size_t size_bytes : {1 << 20, 64 << 10, 4 << 10}) {
+      const Bytes data = make_bytes(1, size_bytes);
+      ErrorCode code = ErrorCode::kOk;
+      while ((code = write_bytes(client, offset_bytes, data)) == ErrorCode::kOk) offset_bytes += size_bytes;
+      ASSERT_EQ(code, ErrorCode::kNoSpace);
+    }
+  }
+
+  bool has_shared_replica(const Target& target) {
+    const pb::AdminReply volume = show_volume("shared");
+    return std::ranges::any_of(volume.groups(0).replicas(), [&](const pb::Replica& replica) {
+      return replica.target_name() == target.process.get_name();
+    });
+  }
+
+  // The mirror is absent for 7 s. The competing writes are whole blocks of "data".
+  void write_sectors_during_restart(uint64_t competing_write_count) {
+    mirror_->shard.reset();
+    simulation_.run_for(200ms);
+    for (uint64_t index = 0; index < competing_write_count; ++index)
+      start_io(writer_->volume->write(12 * kMib + index * kBlockSize, block_));
+    simulation_.run_for(1100ms);
+    ASSERT_TRUE(has_shared_replica(targets_.back()));
+    for (uint64_t index = 0; index < 4; ++index)
+      sector_statuses_.push_back(&start_io(lock_holder_->volume->write(index * kBlockSize, sector_)));
+    simulation_.run_for(3700ms);
+    ASSERT_FALSE(lock_holder_->volume->is_fenced());  // No lock is 5 s old yet (F2).
+    simulation_.run_for(2s);
+    start_target(*mirror_);
+    simulation_.run_for(15s);
+    for (const PendingStatus* status : sector_statuses_) ASSERT_TRUE(status->has_value());
+    ASSERT_EQ(read_bytes(*writer_, kMib), make_bytes(1));
+  }
+
+  const Bytes block_ = make_bytes(2);
+  const Bytes sector_ = make_bytes(3, kSectorSize);
+  Target* mirror_ = nullptr;
+  Client* writer_ = nullptr;
+  Client* lock_holder_ = nullptr;
+  std::vector<const PendingStatus*> sector_statuses_;
+};
+
+TEST_F(LockedReservationTest, NodeIsNotFencedWithoutCompetingWrites) {
+  ASSERT_NO_FATAL_FAILURE(write_sectors_during_restart(0));
+  for (const PendingStatus* status : sector_statuses_) EXPECT_EQ((*status)->get_code(), ErrorCode::kNoSpace);
+  EXPECT_FALSE(lock_holder_->volume->is_fenced());
+  EXPECT_EQ(read_bytes(*lock_holder_, kMib), make_bytes(0));
+}
+
+using KnownIssueOfLockedReservations = LockedReservationTest;
+
+TEST_F(KnownIssueOfLockedReservations, NodeIsNotFencedBesideCompetingWrites) {
+  ASSERT_NO_FATAL_FAILURE(write_sectors_during_restart(128));
+  const bool is_fenced = lock_holder_->volume->is_fenced();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_fenced), "is_fenced");
 }
 
 // Another file fills the file system under one mirror just before a write, which so has no reservation.
