@@ -9,7 +9,7 @@
 **Fix.** The guard also asks such a member for its local list, which needs no quorum, and refuses a voting member that answers.
 A member that answers nothing within 1 s still counts as stopped, and so does one that `etcd.endpoints` omits, against the manual.
 Another tester removed a running member that way: one that has started without a quorum answers nothing. That takes a wrong name and three faults, and etcd's default
-`--strict-reconfig-check` refuses it, but a local cluster disables that check. It is not fixed, and has no test.
+`--strict-reconfig-check` refuses it, but a local cluster disables that check. It is open, and `test_etcd_member_that_has_started_without_a_quorum_counts_as_running` is expected to fail.
 
 **Wrong guess.** That a repetition should keep its own running learner. The operator then empties the learner's data directory, as the
 command says, which is safe only under a new member id. A learner does not vote, so its removal costs only its progress. The manual now says so.

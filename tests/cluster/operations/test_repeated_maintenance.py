@@ -4,9 +4,11 @@ import resource
 import signal
 import subprocess
 import tomllib
+from pathlib import Path
 
 import pytest
 
+from harness.known_issue import expect_defect, known_issue
 from harness.machine import TWINBLOCK, wait_until
 from maintenance_support import get_config_path, start_with_one_group, wait_for_target_state
 from metadata_support import start_processes, wait_for_running_targets
@@ -45,6 +47,20 @@ def test_running_etcd_member_is_not_replaced_while_its_reads_time_out(start_clus
     cluster.kill("etcd-2")
     cluster.pause("etcd-3")
     assert_refused(add_etcd_learner(cluster, "etcd-1", read_peer_url(cluster, "etcd-1")), "stop it first")
+
+
+@pytest.mark.slow
+@known_issue("an etcd member that has started without a quorum answers nothing, and counts as stopped")
+def test_etcd_member_that_has_started_without_a_quorum_counts_as_running(start_cluster):
+    cluster = start_cluster(managers=3, targets=2)
+    command = Path(f"/proc/{cluster.get_pid('etcd-1')}/cmdline").read_text().split("\0")[:-1]
+    cluster.kill(*cluster.list_process_ids("etcd"))
+    member = cluster.spawn("etcd", command)
+    result = add_etcd_learner(cluster, "etcd-1", read_peer_url(cluster, "etcd-1"))
+    member.assert_running()
+    assert result.returncode != 0
+    with expect_defect():
+        assert "stop it first" in result.stderr
 
 
 def test_credential_that_is_issued_after_a_short_write_is_revoked_by_name(start_cluster):
