@@ -372,6 +372,7 @@ One file for each defect, or for a component with its earlier defects: symptom, 
 - [Small discards made large requests time out](defects/small-requests-starve-large.md)
 - [A socket-activated proxy counted as a direct client](defects/socket-activated-proxy-counted-as-a-client.md)
 - [Space reservations waited for each other](defects/space-reservations-wait-for-each-other.md)
+- [Stale files of libfaketime failed tests after a reuse of process ids](defects/stale-files-of-libfaketime-failed-tests.md)
 - [A stalled client held the IO of all exports for 15 s in a planned restart](defects/stalled-client-delayed-all-exports-in-a-restart.md)
 - [A standby deposed the running leader when etcd became slow](defects/standby-deposed-the-leader-when-etcd-became-slow.md)
 - [The status hid a node's evidence that the copies were outdated](defects/status-hid-later-epoch-of-node.md)

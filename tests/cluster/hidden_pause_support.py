@@ -12,6 +12,8 @@ from nvme_queue_support import NvmeQueue, get_nvme_endpoint
 from pipelined_nbd_support import BLOCK_SIZE, OLD_BLOCK
 
 LIBFAKETIME = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
+# A killed process leaves these files, and libfaketime then misleads a later process with the same id.
+STALE_FILE_REMOVAL = ["sh", "-c", 'rm -f /dev/shm/*faketime_s[eh]m_$$ && exec "$@"', "sh"]
 WRITE, SET_FEATURES, KEEP_ALIVE_FEATURE = 1, 9, 0x0F
 # The controller expires 4 s after its keep-alive timeout.
 KEEP_ALIVE_TIMEOUT_MS, PAUSE_SECONDS = 1000, 6
@@ -52,6 +54,7 @@ class PausableExport:
         assert self.daemon.process.terminate() == 0
         variables = [f"LD_PRELOAD={LIBFAKETIME}", f"FAKETIME_TIMESTAMP_FILE={self.clock_path}"]
         self.daemon.launcher = [
+            *STALE_FILE_REMOVAL,
             "env",
             *variables,
             "FAKETIME_NO_CACHE=1",

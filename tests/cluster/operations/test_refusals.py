@@ -13,6 +13,7 @@ import pytest
 from frontend_support import Daemon
 from harness.machine import TWINBLOCK, wait_until
 from harness.releases import PREVIOUS_TWINBLOCK, needs_previous_release
+from hidden_pause_support import STALE_FILE_REMOVAL
 from operations_support import (
     ApiClient,
     assert_refused,
@@ -99,7 +100,9 @@ def test_token_of_an_expired_credential_is_refused_and_audited(cluster):
 
 def test_api_accepts_a_credential_from_a_workstation_whose_clock_is_ahead(cluster):
     command = [TWINBLOCK, "credential", "issue", "viewer", "guest", "--cluster", cluster.directory]
-    subprocess.run(["faketime", "-f", "+3d", *command], cwd=cluster.work_directory, check=True)
+    subprocess.run(
+        [*STALE_FILE_REMOVAL, "faketime", "-f", "+3d", *command], cwd=cluster.work_directory, check=True
+    )
     path = cluster.work_directory / "guest.pem"
     token = cluster.run("credential", "token", cluster=write_client_config(cluster, path)).stdout.strip()
     assert ApiClient(cluster, token=token).send_request("GET", "/v1/status")[0] == 200
