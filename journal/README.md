@@ -291,6 +291,7 @@ One file for each defect, or for a component with its earlier defects: symptom, 
 - [The queued write of a dead host reaches a moved device](defects/queued-write-reached-a-moved-device.md)
 - [A read of a refused overwrite made a salvage lose its blocks](defects/read-of-refused-write-spoils-a-salvage.md)
 - [A dry run of a rebalance crashed every manager](defects/rebalance-dry-run-crashed-managers.md)
+- [A rebalance left full drives without space (open)](defects/rebalance-left-full-drives-without-space.md)
 - [A rebalance spread one affinity over all targets](defects/rebalance-spread-an-affinity.md)
 - [A rebuild never ended if only a `syncing` replica had the omitted data](defects/rebuild-waited-for-a-full-source-of-omitted-data.md)
 - [The recorder overwrote an application after a metadata recovery](defects/recorder-overwrote-an-application-after-a-metadata-recovery.md)

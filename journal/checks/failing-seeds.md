@@ -338,3 +338,12 @@ No trace has a violation of another check. The four runs that failed `continuity
 The last two have the message of 300002011420, but not its cause: the status never showed the target as usable before the refusal.
 `Cluster::create_volume` reads the status only after a refusal, and takes a pool that is usable by then as proof that the refusal was wrong.
 It should wait for a usable pool first, and then create the volume once. That is the sequence in which 300002011420 fails.
+
+## The final code of 1.3.0
+
+Neither seed shows wrong data, and neither is traced. Each search stopped at its first failure.
+
+| Seed | Check | Message |
+|---|---|---|
+| 320000036445 | healing | A salvage waits because a drive is full. That resembles the known issue of salvages without space. |
+| 321000015137D | healing | The manager waits for restarted voters, beside a drive that is down. |
