@@ -13,7 +13,7 @@ set(CMAKE_LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/lib)
 
 option(TWINBLOCK_SIMULATION "Compile in rule switches, coverage marks and fault points" OFF)
 option(TWINBLOCK_FUZZERS "Build the libFuzzer targets (requires clang)" OFF)
-option(TWINBLOCK_UNITY_TESTS "Compile the sources of the unit tests in batches" ON)
+set(TWINBLOCK_BATCH_SIZE 12 CACHE STRING "Mean limit of the source files in one translation unit")
 set(TWINBLOCK_SANITIZERS "" CACHE STRING "Value for -fsanitize=")
 
 include(GNUInstallDirs)
@@ -31,3 +31,4 @@ foreach(module_list IN LISTS module_lists)
   cmake_path(GET module_list PARENT_PATH module_directory)
   add_subdirectory(${module_directory})
 endforeach()
+twinblock_assign_unity_batches(${PROJECT_SOURCE_DIR})

@@ -3,7 +3,7 @@
 #include <vector>
 
 #include "base/time.h"
-#include "protocol/admin.pb.h"
+#include "protocol/diagnostics.pb.h"
 
 namespace twinblock {
 

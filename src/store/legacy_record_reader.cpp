@@ -23,7 +23,7 @@ constexpr uint64_t get_copy_offset(const Geometry& geometry, const RecordHeader&
          uint64_t{header.data_block_count} * kBlockSize;
 }
 
-constexpr uint64_t get_record_size(const Geometry& geometry, const RecordHeader& header) {
+constexpr uint64_t get_legacy_record_size(const Geometry& geometry, const RecordHeader& header) {
   return get_copy_offset(geometry, header) +
          header.has_copy * get_metadata_size(geometry, header.entry_count);
 }
@@ -42,7 +42,7 @@ void encode_record(const Geometry& geometry, RecordHeader header, std::span<cons
   const ByteSpan entry_bytes = std::as_bytes(entries);
   header.checksum = compute_record_checksum(header, entries);
 
-  record.resize(get_record_size(geometry, header));
+  record.resize(get_legacy_record_size(geometry, header));
   const size_t head_size = std::min(entry_bytes.size(), header.head_size_bytes - sizeof(header));
   std::byte* end = std::ranges::copy(get_object_bytes(header), record.data()).out;
   end = std::ranges::copy(entry_bytes.first(head_size), end).out;
@@ -63,7 +63,7 @@ std::optional<LogRecord> decode_metadata(const Geometry& geometry, uint64_t salt
   if (bytes.size() < header_offset + geometry.write_unit_bytes) return std::nullopt;
   const bool is_copy = header_offset != 0;
   const auto header = load_object<RecordHeader>(bytes.subspan(header_offset));
-  const uint64_t size_bytes = get_record_size(geometry, header);
+  const uint64_t size_bytes = get_legacy_record_size(geometry, header);
   if (header.salt != (is_copy ? get_copy_salt(salt) : salt) || size_bytes > bytes.size() ||
       header.head_size_bytes == 0 || header.head_size_bytes % geometry.write_unit_bytes != 0 ||
       !geometry.is_valid_zone(header.next_zone) ||

@@ -11,7 +11,7 @@
 namespace twinblock {
 namespace {
 
-constexpr Duration kLockPollInterval = 2ms;
+constexpr Duration kUuidLockPollInterval = 2ms;
 
 }  // namespace
 
@@ -21,7 +21,7 @@ bool MediumClaims::try_lock_uuid(const std::string& drive_uuid) {
 }
 
 Task<MediumClaims::UuidLock> MediumClaims::lock_uuid(Environment& environment, std::string drive_uuid) {
-  while (!try_lock_uuid(drive_uuid)) co_await sleep_for(environment, kLockPollInterval);
+  while (!try_lock_uuid(drive_uuid)) co_await sleep_for(environment, kUuidLockPollInterval);
   co_return UuidLock(this, [drive_uuid](MediumClaims* claims) {
     const std::scoped_lock lock(claims->mutex_);
     claims->locked_uuids_.erase(drive_uuid);

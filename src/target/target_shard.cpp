@@ -18,7 +18,7 @@ namespace {
 // After this long the shard registers without the drives that are still recovering, and again with each of
 // them.
 constexpr Duration kDriveOpenTimeout = 60s;
-constexpr Duration kReleasePollInterval = 100ms;
+constexpr Duration kDriveReleasePollInterval = 100ms;
 constexpr size_t kMaxDriveCount = 1024;  // Released drives included.
 
 std::vector<std::unique_ptr<TargetDrive>> wrap_drives(ShardContext& shard,
@@ -193,7 +193,7 @@ class Shard final : public TargetShard {
           session_.send_registration();
         }
       }
-      if (is_releasing_) co_await sleep_for(context_.environment, kReleasePollInterval);
+      if (is_releasing_) co_await sleep_for(context_.environment, kDriveReleasePollInterval);
     }
   }
 

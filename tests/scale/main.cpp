@@ -12,7 +12,7 @@
 #include <iostream>
 
 #include "client/mirror/mirror_client.h"
-#include "client/mirror/volume_verifier.h"
+#include "client/verification/volume_verifier.h"
 #include "scale/node_fleet.h"
 #include "scale/parallel.h"
 #include "server/process/process_support.h"

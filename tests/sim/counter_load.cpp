@@ -7,7 +7,7 @@
 namespace twinblock::sim {
 namespace {
 
-constexpr const char* kVolumeName = "counters";
+constexpr const char* kCounterVolumeName = "counters";
 // The write audit takes the first 8 bytes of a sector for a write id.
 constexpr uint64_t kExactOffset = 8;
 constexpr std::array<uint64_t, 2> kGapOffsets = {16, 4088};
@@ -59,7 +59,7 @@ class AdderNode final : public Node {
   }
 
   Task<> run_sessions() {
-    const AttachOptions options{.volume_name = kVolumeName,
+    const AttachOptions options{.volume_name = kCounterVolumeName,
                                 .mode = mode_,
                                 .preempt = true,
                                 .io_timeout = context_.scenario.io_timeout};
@@ -177,7 +177,7 @@ class CounterLoad final : public Extension {
 
   Task<> create_volume() {
     pb::AdminRequest request;
-    request.mutable_create_volume()->set_name(kVolumeName);
+    request.mutable_create_volume()->set_name(kCounterVolumeName);
     request.mutable_create_volume()->set_size_bytes(context_.scenario.version >= 2 ? 2 * kBlockSize
                                                                                    : kBlockSize);
     request.mutable_create_volume()->set_copy_count(context_.scenario.volumes.front().copy_count);

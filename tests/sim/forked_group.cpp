@@ -11,10 +11,10 @@
 namespace twinblock::sim {
 namespace {
 
-constexpr const char* kVolumeName = "forked";
+constexpr const char* kForkedVolumeName = "forked";
 constexpr const char* kAddedTargetName = "target-forked";  // The second history needs a mirror.
-constexpr uint64_t kVolumeSizeBytes = 128 << 10;
-constexpr Duration kCommandTimeout = 10s;
+constexpr uint64_t kForkedVolumeSizeBytes = 128 << 10;
+constexpr Duration kForkCommandTimeout = 10s;
 constexpr int kMaxAttemptCount = 12;
 
 class ForkedGroup final : public Extension {
@@ -69,7 +69,7 @@ class ForkedGroup final : public Extension {
   };
 
   Status run_command(const pb::AdminRequest& request) {
-    const Status status = cluster_.run_admin(request, kCommandTimeout).get_status();
+    const Status status = cluster_.run_admin(request, kForkCommandTimeout).get_status();
     spdlog::info("OPERATOR {}: {}", request.ShortDebugString(), status);
     return status;
   }
@@ -78,7 +78,8 @@ class ForkedGroup final : public Extension {
   Status access_block(bool is_write, MutableByteSpan content) {
     const auto node = create_client_node(*process_, process_->get_networks(),
                                          {process_->get_name(), list_manager_addresses(context_.scenario)});
-    const auto attachment = simulation_.run_task(node->attach({.volume_name = kVolumeName, .preempt = true}));
+    const auto attachment =
+        simulation_.run_task(node->attach({.volume_name = kForkedVolumeName, .preempt = true}));
     may_be_attached_ |= !attachment.is_ok();
     if (!attachment.is_ok()) return attachment.get_status();
     const Status status =
@@ -187,7 +188,7 @@ class ForkedGroup final : public Extension {
       std::ignore = run_command(request);
       if (may_salvage) {
         pb::SalvageVolume& salvage = *request.mutable_salvage_volume();
-        salvage.set_name(kVolumeName);
+        salvage.set_name(kForkedVolumeName);
         salvage.set_accept_total_loss(true);
         const pb::StoredGroup group = damage_.get_stored_group(block_.segment.group_id);
         for (const pb::StoredAssignment& assignment : group.assignments())
@@ -202,7 +203,7 @@ class ForkedGroup final : public Extension {
 
   // Leaves one former replica, on the only target of `diverged_`.
   Status write_first_history() {
-    const Result<pb::AdminReply> reply = cluster_.create_volume(kVolumeName, kVolumeSizeBytes);
+    const Result<pb::AdminReply> reply = cluster_.create_volume(kForkedVolumeName, kForkedVolumeSizeBytes);
     if (!reply.is_ok()) return reply.get_status();
     TWINBLOCK_RETURN_IF_ERROR(write_generation());
     block_ = VolumeLayout(reply->volume().volume()).locate_blocks(0, 1);
@@ -267,11 +268,11 @@ class ForkedGroup final : public Extension {
         request.mutable_rebalance();
         break;
       case 6:
-        request.mutable_update_volume()->set_name(kVolumeName);
+        request.mutable_update_volume()->set_name(kForkedVolumeName);
         request.mutable_update_volume()->set_copy_count(3);
         break;
       default:
-        request.mutable_delete_volume()->set_name(kVolumeName);
+        request.mutable_delete_volume()->set_name(kForkedVolumeName);
         is_volume_deleted_ |= !is_metadata_erased_;
     }
     std::ignore = run_command(request);
@@ -280,7 +281,7 @@ class ForkedGroup final : public Extension {
   // A detach fails while no manager leads. A fence then fails too, and the targets must restart.
   void end_attachments() {
     pb::AdminRequest request;
-    request.mutable_fence_node()->set_volume_name(kVolumeName);
+    request.mutable_fence_node()->set_volume_name(kForkedVolumeName);
     request.mutable_fence_node()->set_node_name(process_->get_name());
     const Status status = run_command(request);
     if (status.is_ok()) return;

@@ -5,8 +5,8 @@ namespace twinblock::sim {
 namespace {
 
 constexpr uint64_t kDriveSizeBytes = 8 << 20;
-constexpr uint64_t kVolumeSizeBytes = 2 << 20;
-constexpr const char* kVolumeName = "reverted";
+constexpr uint64_t kRevertedVolumeSizeBytes = 2 << 20;
+constexpr const char* kRevertedVolumeName = "reverted";
 constexpr Duration kStallDuration = 400ms;
 
 class RevertedWrite final : public Extension {
@@ -20,15 +20,15 @@ class RevertedWrite final : public Extension {
     // The repair reserve of a larger drive takes too long to fill.
     if (!is_requested_ || context_.scenario.drive_size_bytes != kDriveSizeBytes) return;
     pb::AdminRequest request;
-    request.mutable_create_volume()->set_name(kVolumeName);
-    request.mutable_create_volume()->set_size_bytes(kVolumeSizeBytes);
+    request.mutable_create_volume()->set_name(kRevertedVolumeName);
+    request.mutable_create_volume()->set_size_bytes(kRevertedVolumeSizeBytes);
     const Result<pb::AdminReply> reply = cluster_.run_admin(request);
     if (!reply.is_ok()) return;
     TargetNode& target =
         *std::ranges::find(cluster_.targets, reply->groups(0).replicas(0).target_name(), &Node::get_name);
     run_check(target);
     set_file_system_full(target, false);
-    request.mutable_delete_volume()->set_name(kVolumeName);
+    request.mutable_delete_volume()->set_name(kRevertedVolumeName);
     std::ignore = cluster_.run_admin(request);
   }
 
@@ -41,14 +41,14 @@ class RevertedWrite final : public Extension {
     Process& process = simulation_.add_process("reverted-writer", Role::kClient);
     const auto node = create_client_node(process, process.get_networks(),
                                          {process.get_name(), list_manager_addresses(context_.scenario)});
-    auto writer = simulation_.run_task(node->attach({.volume_name = kVolumeName}));
+    auto writer = simulation_.run_task(node->attach({.volume_name = kRevertedVolumeName}));
     auto reader = simulation_.run_task(
-        node->attach({.volume_name = kVolumeName, .mode = pb::ATTACHMENT_MODE_READ_ONLY}));
+        node->attach({.volume_name = kRevertedVolumeName, .mode = pb::ATTACHMENT_MODE_READ_ONLY}));
     if (!writer.is_ok() || !reader.is_ok()) return;
 
     spdlog::info("FAULT the file system of {} is full during a large write", target.get_name());
     set_file_system_full(target, true);
-    std::vector content(kVolumeSizeBytes, std::byte{1});
+    std::vector content(kRevertedVolumeSizeBytes, std::byte{1});
     std::ignore = simulation_.run_task((*writer)->write(0, content));
     std::ignore = simulation_.run_task((*reader)->read(0, content));
     const uint64_t refused_offset_bytes = std::ranges::find(content, std::byte{0}) - content.begin();
@@ -59,7 +59,7 @@ class RevertedWrite final : public Extension {
     const auto is_reverting = [&] {
       return context_.has_marked_since(target.get_process(), "fenced_write_reverted", start_ns);
     };
-    if (refused_offset_bytes < kVolumeSizeBytes && simulation_.run_until(is_reverting, 5s)) {
+    if (refused_offset_bytes < kRevertedVolumeSizeBytes && simulation_.run_until(is_reverting, 5s)) {
       for (const TargetNode& mirror : cluster_.targets) {
         if (&mirror != &target)
           simulation_.get_fabric().stall_connections(target.get_process(), mirror.get_process(),

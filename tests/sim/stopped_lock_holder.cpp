@@ -6,7 +6,7 @@
 namespace twinblock::sim {
 namespace {
 
-constexpr const char* kVolumeName = "locked";
+constexpr const char* kLockedVolumeName = "locked";
 
 class StoppedLockHolder final : public Extension {
  public:
@@ -21,7 +21,7 @@ class StoppedLockHolder final : public Extension {
     if (const Status status = run_check(); !status.is_ok())
       context_.report_violation("L9", fmt::format("an update beside a stopped lock holder: {}", status));
     pb::AdminRequest request;
-    request.mutable_delete_volume()->set_name(kVolumeName);
+    request.mutable_delete_volume()->set_name(kLockedVolumeName);
     std::ignore = cluster_.run_admin(request);
   }
 
@@ -43,14 +43,14 @@ class StoppedLockHolder final : public Extension {
     client.node = create_client_node(client.process, client.process.get_networks(),
                                      {client.process.get_name(), list_manager_addresses(context_.scenario)});
     auto attachment = simulation_.run_task(
-        client.node->attach({.volume_name = kVolumeName, .mode = pb::ATTACHMENT_MODE_SHARED}));
+        client.node->attach({.volume_name = kLockedVolumeName, .mode = pb::ATTACHMENT_MODE_SHARED}));
     if (!attachment.is_ok()) return attachment.get_status();
     client.attachment = std::move(*attachment);
     return simulation_.run_task(add_to_counter(*client.attachment));
   }
 
   Status run_check() {
-    TWINBLOCK_RETURN_IF_ERROR(cluster_.create_volume(kVolumeName, kBlockSize).get_status());
+    TWINBLOCK_RETURN_IF_ERROR(cluster_.create_volume(kLockedVolumeName, kBlockSize).get_status());
     Client holder{simulation_.add_process("lock-holder", Role::kClient)};
     Client writer{simulation_.add_process("lock-waiter", Role::kClient)};
     TWINBLOCK_RETURN_IF_ERROR(attach_client(holder));

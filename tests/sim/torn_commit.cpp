@@ -7,7 +7,7 @@
 namespace twinblock::sim {
 namespace {
 
-constexpr const char* kVolumeName = "torn";
+constexpr const char* kTornVolumeName = "torn";
 using Block = std::vector<std::byte>;
 
 class TornCommit final : public Extension {
@@ -22,7 +22,7 @@ class TornCommit final : public Extension {
     if (!is_requested_ || context_.scenario.damage_scope != DamageScope::kNone) return;
     for (ClientMachine& client : clients_) client.crash();
     pb::AdminRequest request;
-    request.mutable_create_volume()->set_name(kVolumeName);
+    request.mutable_create_volume()->set_name(kTornVolumeName);
     request.mutable_create_volume()->set_size_bytes(128 << 10);
     const Result<pb::AdminReply> reply = cluster_.run_admin(request);
     if (!reply.is_ok() || !tear_block(VolumeLayout(reply->volume().volume()).locate_blocks(0, 1))) return;
@@ -38,7 +38,7 @@ class TornCommit final : public Extension {
     Process& process = simulation_.add_process("torn-client", Role::kClient);
     node_ = create_client_node(process, process.get_networks(),
                                {process.get_name(), list_manager_addresses(context_.scenario)});
-    auto attachment = simulation_.run_task(node_->attach({.volume_name = kVolumeName, .mode = mode}));
+    auto attachment = simulation_.run_task(node_->attach({.volume_name = kTornVolumeName, .mode = mode}));
     if (attachment.is_ok()) attachment_ = std::move(*attachment);
     return attachment.is_ok();
   }

@@ -10,10 +10,17 @@
 #include "client/io/io_metrics.h"
 #include "io/environment.h"
 #include "io/network.h"
-#include "protocol/admin.pb.h"
+#include "protocol/diagnostics.pb.h"
+#include "protocol/node_control.pb.h"
 #include "protocol/node_record.pb.h"
 
 namespace twinblock {
+
+// Declared here, so that a change of admin.proto recompiles only the callers of call_admin().
+namespace pb {
+class AdminReply;
+class AdminRequest;
+}  // namespace pb
 
 struct ClientNodeOptions {
   std::string node_name;

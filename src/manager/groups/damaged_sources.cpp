@@ -14,15 +14,15 @@ constexpr uint64_t kFirstCommitSequence = 1;
 // Limits the size of the group record. Damage in more volumes counts for all.
 constexpr size_t kMaxDamagedVolumeCount = 16;
 
-struct Damage {
+struct SourceDamage {
   uint64_t commit_sequence = 0;                            // 0 means no damage.
   google::protobuf::RepeatedField<uint64_t> volume_ids{};  // Empty if they are unknown.
 };
 
-Damage merge_damage(const Damage& left, const Damage& right) {
+SourceDamage merge_damage(const SourceDamage& left, const SourceDamage& right) {
   if (left.commit_sequence == 0) return right;
   if (right.commit_sequence == 0) return left;
-  Damage result{.commit_sequence = std::min(left.commit_sequence, right.commit_sequence)};
+  SourceDamage result{.commit_sequence = std::min(left.commit_sequence, right.commit_sequence)};
   std::set<uint64_t> volume_ids(left.volume_ids.begin(), left.volume_ids.end());
   volume_ids.insert(right.volume_ids.begin(), right.volume_ids.end());
   if (!left.volume_ids.empty() && !right.volume_ids.empty())
@@ -31,34 +31,35 @@ Damage merge_damage(const Damage& left, const Damage& right) {
 }
 
 // These two take a pb::StoredAssignment or a pb::MergeSource.
-Damage get_damage(const auto& record) {
+SourceDamage get_damage(const auto& record) {
   return {record.damaged_commit_sequence(), record.damaged_volume_ids()};
 }
 
-void set_damage(auto& record, const Damage& damage) {
+void set_damage(auto& record, const SourceDamage& damage) {
   record.set_damaged_commit_sequence(damage.commit_sequence);
   record.clear_damaged_volume_ids();
   if (damage.commit_sequence != 0 && std::cmp_less_equal(damage.volume_ids.size(), kMaxDamagedVolumeCount))
     *record.mutable_damaged_volume_ids() = damage.volume_ids;
 }
 
-Damage get_damaged_commit(const Group& group, const ReplicaAssignment& member) {
-  return member.stored->damage_epoch() == group.get_active().epoch() ? get_damage(*member.stored) : Damage();
+SourceDamage get_damaged_commit(const Group& group, const ReplicaAssignment& member) {
+  return member.stored->damage_epoch() == group.get_active().epoch() ? get_damage(*member.stored)
+                                                                     : SourceDamage();
 }
 
-Damage get_torn_commit(const ReplicaAssignment& member) {
+SourceDamage get_torn_commit(const ReplicaAssignment& member) {
   return {member.stored->torn_commit_sequence(), member.stored->torn_volume_ids()};
 }
 
-bool is_same_damage(const Damage& left, const Damage& right) {
+bool is_same_damage(const SourceDamage& left, const SourceDamage& right) {
   return left.commit_sequence == right.commit_sequence &&
          std::ranges::equal(left.volume_ids, right.volume_ids);
 }
 
 void store_damaged_commit(ClusterState& state, Group& group, ReplicaAssignment& member,
-                          const Damage& damage) {
-  const Damage known_damage = get_damaged_commit(group, member);
-  const Damage total_damage = merge_damage(known_damage, damage);
+                          const SourceDamage& damage) {
+  const SourceDamage known_damage = get_damaged_commit(group, member);
+  const SourceDamage total_damage = merge_damage(known_damage, damage);
   if (is_same_damage(total_damage, known_damage)) return;
   pb::StoredAssignment& stored = state.edit_assignment(group, member);
   stored.set_damage_epoch(group.get_active().epoch());
@@ -66,11 +67,11 @@ void store_damaged_commit(ClusterState& state, Group& group, ReplicaAssignment& 
 }
 
 // A member that has not completed its merge may have rolled its torn blocks back without a report.
-Damage get_undecided_commit(const Group& group, const ReplicaAssignment& member) {
+SourceDamage get_undecided_commit(const Group& group, const ReplicaAssignment& member) {
   const bool is_merging = group.get_active().phase() == pb::GROUP_PHASE_MERGING &&
                           member.replica != nullptr && is_in_sync(*member.replica) &&
                           !member.stored->is_copy_complete();
-  return is_merging ? get_torn_commit(member) : Damage();
+  return is_merging ? get_torn_commit(member) : SourceDamage();
 }
 
 }  // namespace
@@ -83,9 +84,9 @@ void register_torn_commits(ClusterState& state, const Drive& drive, const pb::Dr
         member->replica->incarnation() == drive.stored->incarnation())
       continue;
     // R7: with a witness, no restored mirror can roll the blocks back.
-    const Damage damage = is_witnessed(drive, get_serving_incarnation(*group, *member))
-                              ? Damage()
-                              : Damage{report.torn_commit_sequence(), report.torn_volume_ids()};
+    const SourceDamage damage = is_witnessed(drive, get_serving_incarnation(*group, *member))
+                                    ? SourceDamage()
+                                    : SourceDamage{report.torn_commit_sequence(), report.torn_volume_ids()};
     if (is_same_damage(damage, get_torn_commit(*member))) continue;
     store_damaged_commit(state, *group, *member, get_undecided_commit(*group, *member));
     pb::StoredAssignment& stored = state.edit_assignment(*group, *member);
@@ -109,9 +110,10 @@ void mark_damaged_sources(const Group& group, pb::GroupRecord& next) {
       group.get_active().phase() == pb::GROUP_PHASE_MERGING || next.phase() == pb::GROUP_PHASE_MERGING;
   if (!is_merging) return;
   for (const ReplicaAssignment& member : group.assignments) {
-    const Damage damage = member.stored->is_damaged() ? Damage{kFirstCommitSequence}
-                                                      : merge_damage(get_damaged_commit(group, member),
-                                                                     get_undecided_commit(group, member));
+    const SourceDamage damage =
+        member.stored->is_damaged()
+            ? SourceDamage{kFirstCommitSequence}
+            : merge_damage(get_damaged_commit(group, member), get_undecided_commit(group, member));
     // After an interrupted merge, a client knows the drive by an earlier incarnation.
     for (auto* sources : {next.mutable_retained_merge_sources(), next.mutable_recent_merge_sources()}) {
       for (pb::MergeSource& source : *sources) {

@@ -10,7 +10,7 @@
 namespace twinblock::manager {
 namespace {
 
-constexpr int kMaxIntervalCount = 8;
+constexpr int kMaxUnverifiedIntervalCount = 8;
 
 bool is_absent_member(const ReplicaAssignment& assignment, const pb::GroupRecord& next) {
   return assignment.is_member() && find_replica(next, assignment.drive->get_uuid()) == nullptr;
@@ -61,7 +61,7 @@ void add_unverified_epochs(const Group& group, pb::GroupRecord& next) {
   if (!group.has_data()) return;
   const std::optional<uint32_t> first_epoch = find_confirmed_history(group, next);
   if (!first_epoch && (group.is_served_alone() || !relies_on_confirmation(group, next))) return;
-  if (intervals.size() >= kMaxIntervalCount) {
+  if (intervals.size() >= kMaxUnverifiedIntervalCount) {
     // A wider interval only keeps more replicas.
     intervals[1].set_first_epoch(std::min(intervals[0].first_epoch(), intervals[1].first_epoch()));
     intervals.erase(intervals.begin());

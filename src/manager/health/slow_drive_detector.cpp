@@ -15,10 +15,10 @@ namespace twinblock::manager {
 namespace {
 
 // Longer than a window, because the windows of the nodes are not aligned with those of the manager.
-constexpr Duration kReportLifetime = kLatencyWindow + 100ms;
-constexpr Duration kSuspicionTime = 5s;
+constexpr Duration kLatencyReportLifetime = kLatencyWindow + 100ms;
+constexpr Duration kSlowSuspicionTime = 5s;
 constexpr size_t kMaxSuspectCount = 32;
-constexpr size_t kMinReporterCount = 2;
+constexpr size_t kMinLatencyReporterCount = 2;
 
 // A drive is evicted if it was slow in 5 of the last 10 windows, or in 12 of the last 64.
 constexpr uint64_t kRecentWindowMask = (1 << 10) - 1;
@@ -52,7 +52,7 @@ bool is_persistently_slow(const Drive& drive) {
 
 bool is_reported_by_most_nodes(const Drive& drive) {
   const size_t reporter_count = drive.slowness.report_times.size();
-  if (reporter_count < kMinReporterCount) return false;
+  if (reporter_count < kMinLatencyReporterCount) return false;
   std::set<std::string_view> node_names;
   for (const auto& [group_id, group] : drive.groups) {
     for (const auto& [volume_id, volume] : group->volumes) {
@@ -111,7 +111,8 @@ DriveList SlowDriveDetector::list_suspects() const {
     if (!drive.is_reachable()) continue;
     probation_count += drive.stored->is_slow() ? 1 : 0;
     if (drive.stored->is_slow() ||
-        now - std::max(drive.slowness.suspicion_time, drive.target->last_unreachable_time) < kSuspicionTime)
+        now - std::max(drive.slowness.suspicion_time, drive.target->last_unreachable_time) <
+            kSlowSuspicionTime)
       suspects.push_back(&drive);
   }
   std::ranges::sort(suspects, std::greater(), [](const Drive* drive) {
@@ -124,7 +125,7 @@ DriveList SlowDriveDetector::list_suspects() const {
 }
 
 std::optional<pb::EvictionCause> SlowDriveDetector::find_evidence(const Drive& drive) const {
-  if (state_.get_time() - drive.slowness.suspicion_time >= kSuspicionTime) return std::nullopt;
+  if (state_.get_time() - drive.slowness.suspicion_time >= kSlowSuspicionTime) return std::nullopt;
   if (panel_.get_link_verdict(drive) >= ProbeVerdict::kSlow) return pb::EVICTION_CAUSE_SLOW_SHARD;
   if (panel_.get_drive_verdict(drive) >= ProbeVerdict::kSlow) return pb::EVICTION_CAUSE_SLOW_DRIVE;
   if (is_reported_by_most_nodes(drive)) return pb::EVICTION_CAUSE_SLOW_FOR_NODES;
@@ -135,7 +136,7 @@ std::optional<pb::EvictionCause> SlowDriveDetector::record_window(Drive& drive) 
   const TimePoint now = state_.get_time();
   DriveSlowness& slowness = drive.slowness;
   std::erase_if(slowness.report_times,
-                [&](const auto& report) { return now - report.second > kReportLifetime; });
+                [&](const auto& report) { return now - report.second > kLatencyReportLifetime; });
   slowness.reported_windows = slowness.reported_windows << 1 | (slowness.report_times.empty() ? 0 : 1);
   const std::optional<pb::EvictionCause> cause = find_evidence(drive);
   slowness.slow_windows = slowness.slow_windows << 1 | (cause ? 1 : 0);

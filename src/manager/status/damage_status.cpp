@@ -10,7 +10,7 @@
 namespace twinblock::manager {
 namespace {
 
-constexpr size_t kMaxListedVolumeCount = 3;
+constexpr size_t kMaxDamagedVolumeCount = 3;
 
 // The in_sync replicas of a group differ while an overwrite or a count is in progress.
 std::map<GroupId, const pb::UnreadableBlocks*> select_largest_reports(const ClusterState& state) {
@@ -48,7 +48,7 @@ void add_lost_blocks(const ClusterState& state, ProblemList& problems) {
       const auto volume = group.volumes.find(VolumeId{range.volume_id()});
       if (volume == group.volumes.end() || !volume_ids.insert(volume->first).second) continue;
       scope.volumes.push_back(volume->second);
-      if (ranges.size() == kMaxListedVolumeCount) continue;
+      if (ranges.size() == kMaxDamagedVolumeCount) continue;
       ranges.push_back(fmt::format("offset {} of {}", range.offset_bytes(), volume->second->get_name()));
     }
   }

@@ -7,7 +7,7 @@ namespace twinblock::manager {
 namespace {
 
 constexpr size_t kReportCount = 5;
-constexpr Duration kReportLifetime = 3s;
+constexpr Duration kLoadReportLifetime = 3s;
 constexpr size_t kMaxSlowRequestBytes = 512;
 
 uint64_t round_rate(double rate) { return static_cast<uint64_t>(std::round(std::min(rate, 1e15))); }
@@ -129,7 +129,7 @@ void LoadTable::remove_expired_entries() {
                 [&](const auto& entry) { return !entry.second.has_requests(state_.get_time()); });
   std::erase_if(sessions_, [&](const auto& entry) {
     return !state_.nodes.contains(entry.first) ||
-           state_.get_time() - entry.second.reports.back().time > kReportLifetime;
+           state_.get_time() - entry.second.reports.back().time > kLoadReportLifetime;
   });
 }
 

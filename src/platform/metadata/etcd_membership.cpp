@@ -13,7 +13,7 @@ namespace {
 using nlohmann::json;
 
 constexpr Duration kRequestTimeout = 1s;
-constexpr Duration kRetryInterval = 50ms;
+constexpr Duration kMembershipRetryInterval = 50ms;
 // etcd refuses a change until its members have been connected for 5 s.
 constexpr Duration kChangeTimeout = 20s;
 
@@ -24,7 +24,7 @@ Status retry_until(Duration timeout, const std::function<Status()>& attempt) {
     if (status.is_ok() || status.get_code() == ErrorCode::kInvalidArgument ||
         std::chrono::steady_clock::now() >= deadline)
       return status;
-    std::this_thread::sleep_for(kRetryInterval);
+    std::this_thread::sleep_for(kMembershipRetryInterval);
   }
 }
 

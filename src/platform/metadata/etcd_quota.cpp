@@ -8,7 +8,7 @@ namespace {
 using nlohmann::json;
 
 constexpr Duration kMaintenanceTimeout = 30s;
-constexpr Duration kRetryInterval = 60s;
+constexpr Duration kQuotaRetryInterval = 60s;
 
 }  // namespace
 
@@ -34,7 +34,7 @@ Status EtcdSpaceReclaimer::reclaim_space(EtcdClient& client) {
         client.send_request("maintenance/alarm", alarm, kEtcdUnreachableTimeout).get_status());
   }
   reclaimed_revision_ = revision;
-  retry_time_ = std::chrono::steady_clock::now() + kRetryInterval;
+  retry_time_ = std::chrono::steady_clock::now() + kQuotaRetryInterval;
   return {};
 }
 

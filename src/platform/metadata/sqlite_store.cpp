@@ -15,7 +15,7 @@ namespace {
 constexpr int64_t kSchemaVersion = 1;
 // On a nearly full disk, small transactions succeed between the failures.
 constexpr Duration kFaultLifetime = 3s;
-constexpr Duration kRetryInterval = 1s;
+constexpr Duration kSqliteRetryInterval = 1s;
 // A backup with the sqlite3 shell may hold a lock briefly.
 constexpr int kBusyTimeoutMs = 5000;
 constexpr const char* kSchema = R"(
@@ -71,7 +71,7 @@ class SqliteStore final : public MetadataStore {
       const Status status = co_await run_in_worker([&] { return advance_term(minimum_term); });
       if (status.is_ok()) co_return term_;
       spdlog::error("cannot start a term: {}", status);
-      co_await sleep_for(environment_, kRetryInterval);
+      co_await sleep_for(environment_, kSqliteRetryInterval);
     }
   }
 

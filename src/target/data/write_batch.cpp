@@ -6,7 +6,7 @@ namespace twinblock {
 namespace {
 
 // The limits of the connection and the drive count a batch only once it is submitted.
-constexpr size_t kMaxWriteCount = 16;
+constexpr size_t kMaxBatchWriteCount = 16;
 constexpr size_t kMaxSpareListCount = 256;
 
 }  // namespace
@@ -17,7 +17,7 @@ bool WriteBatch::try_start_write(const AdmittedRequest& request, RunSpan runs, B
   if (!requests_.empty() && &requests_.front().get_store() != &store) submit_writes();
   if (!store.try_start_write(request.get_header().range.segment, runs, data)) return false;
   requests_.push_back(request);
-  if (requests_.size() == kMaxWriteCount) submit_writes();
+  if (requests_.size() == kMaxBatchWriteCount) submit_writes();
   return true;
 }
 

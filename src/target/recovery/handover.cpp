@@ -9,7 +9,7 @@
 namespace twinblock {
 namespace {
 
-constexpr int kWorkerCount = 8;
+constexpr int kHandoverWorkerCount = 8;
 
 Task<bool> has_version(ReplicaContext& context, BlockRange range, Version version) {
   RunScanner scanner(context.store, range, ReadMode::kMetadata);
@@ -26,7 +26,8 @@ Task<bool> has_version(ReplicaContext& context, BlockRange range, Version versio
 }
 
 Task<> run_worker(ReplicaContext& context, const pb::Handover& handover, int first_index, bool& is_complete) {
-  for (int index = first_index; is_complete && index < handover.ranges_size(); index += kWorkerCount) {
+  for (int index = first_index; is_complete && index < handover.ranges_size();
+       index += kHandoverWorkerCount) {
     const pb::VersionedRange& entry = handover.ranges(index);
     const BlockRange range = get_block_range(context.get_group_id(), entry);
     const Version version = get_version(entry);
@@ -45,7 +46,7 @@ Task<bool> copy_unsettled_blocks(ReplicaContext& context, const pb::Handover& ha
   if (!is_rule_enabled(ProtocolRule::kR9Handover)) co_return true;
   bool is_complete = true;
   TaskScope workers(context.agent.environment);
-  for (int index = 0; index < kWorkerCount; ++index)
+  for (int index = 0; index < kHandoverWorkerCount; ++index)
     workers.spawn(run_worker(context, handover, index, is_complete));
   co_await workers.wait_for_all();
   if (!is_complete) co_return false;

@@ -12,14 +12,14 @@
 namespace twinblock {
 namespace {
 
-constexpr std::string_view kKeyPrefix = "page-proofs/1/";
+constexpr std::string_view kPageProofKeyPrefix = "page-proofs/1/";
 // For each page, which has fewer extents. The record must fit on the smallest drive.
 constexpr int kMaxProofCount = 128;
 
-std::string make_key(const KeptPage& page) {
+std::string make_page_proof_key(const KeptPage& page) {
   const SegmentId& segment = page.range.segment;
-  return fmt::format("{}{}/{}/{}/{}", kKeyPrefix, to_integer(segment.group_id), to_integer(segment.layer_id),
-                     segment.index, page.tag);
+  return fmt::format("{}{}/{}/{}/{}", kPageProofKeyPrefix, to_integer(segment.group_id),
+                     to_integer(segment.layer_id), segment.index, page.tag);
 }
 
 // R5: whether the source has received every acknowledged write.
@@ -117,13 +117,13 @@ Task<Status> store_page_proofs(ReplicaContext& context) {
         *proofs.add_ranges() = make_versioned_range(range, mark_version);
     }
     TWINBLOCK_CO_RETURN_IF_ERROR(
-        co_await context.store.put_record(make_key(page), proofs.SerializeAsString()));
+        co_await context.store.put_record(make_page_proof_key(page), proofs.SerializeAsString()));
   }
   co_return Status();
 }
 
 VersionedRangeList load_page_proofs(const BlockStore& store, const KeptPage& page) {
-  const auto record = store.get_records().find(make_key(page));
+  const auto record = store.get_records().find(make_page_proof_key(page));
   pb::VersionedRanges proofs;
   if (record == store.get_records().end() || !proofs.ParseFromString(record->second)) return {};
   std::sort(proofs.mutable_ranges()->begin(), proofs.mutable_ranges()->end(),
@@ -132,13 +132,13 @@ VersionedRangeList load_page_proofs(const BlockStore& store, const KeptPage& pag
 }
 
 Task<> erase_unused_page_proofs(BlockStore& store) {
-  for (std::string key(kKeyPrefix);;) {
+  for (std::string key(kPageProofKeyPrefix);;) {
     const auto record = store.get_records().upper_bound(key);
-    if (record == store.get_records().end() || !record->first.starts_with(kKeyPrefix)) co_return;
+    if (record == store.get_records().end() || !record->first.starts_with(kPageProofKeyPrefix)) co_return;
     key = record->first;
     uint32_t group_id = 0;
-    std::from_chars(key.data() + kKeyPrefix.size(), key.data() + key.size(), group_id);
-    if (std::ranges::count(store.list_lost_pages(GroupId{group_id}), key, make_key) == 0)
+    std::from_chars(key.data() + kPageProofKeyPrefix.size(), key.data() + key.size(), group_id);
+    if (std::ranges::count(store.list_lost_pages(GroupId{group_id}), key, make_page_proof_key) == 0)
       std::ignore = co_await store.put_record(key, std::nullopt);
   }
 }

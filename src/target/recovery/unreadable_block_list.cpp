@@ -11,7 +11,7 @@
 namespace twinblock {
 namespace {
 
-constexpr uint32_t kMaxReportedBlockCount = 16;
+constexpr uint32_t kMaxReportedUnreadableBlockCount = 16;
 
 uint64_t hash_block(const BlockRange& block, Version version) {
   uint64_t hash = 0;
@@ -101,7 +101,7 @@ pb::UnreadableBlocks UnreadableBlockList::make_report(const VolumeCatalog& volum
     const VolumeLayout* layout = volumes.find_layout(volume_id);
     if (layout == nullptr || entry.awaits_space) continue;
     // The manager derives the health of each volume from the ranges.
-    if (listed_volume_ids.insert(volume_id).second || report.block_count() < kMaxReportedBlockCount)
+    if (listed_volume_ids.insert(volume_id).second || report.block_count() < kMaxReportedUnreadableBlockCount)
       ranges.add_blocks(block, *layout, volumes.get_size_bytes(volume_id) / kBlockSize);
     report.set_block_count(report.block_count() + 1);
     report.set_block_set_hash(report.block_set_hash() + hash_block(block, entry.run.version));

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "client/mirror/volume_verifier.h"
+#include "client/verification/volume_verifier.h"
 #include "config/cluster_config.h"
 #include "tools/bench/workload_plan.h"
 

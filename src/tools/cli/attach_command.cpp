@@ -97,7 +97,7 @@ Status run_status(const GlobalOptions& global, const DaemonCommandOptions& optio
   return reply.get_status();
 }
 
-Status run_restart(const GlobalOptions& global, const DaemonCommandOptions& options) {
+Status run_daemon_restart(const GlobalOptions& global, const DaemonCommandOptions& options) {
   pb::DaemonRequest request;
   request.set_restart(true);
   FileDescriptor daemon_process;  // A restart keeps the process.
@@ -140,7 +140,7 @@ const CommandRegistration kRegistration([](CommandLine& command_line) {
   command_line.get_group("daemon").description("Inspect or restart this node's daemon");
   add_command("daemon status", "List the exports of this node's daemon", run_status);
   add_command("daemon restart", "Restart the daemon from its executable file, without an IO error",
-              run_restart);
+              run_daemon_restart);
 });
 
 }  // namespace

@@ -10,7 +10,7 @@ namespace twinblock {
 namespace {
 
 // A listed drive may be hung, and is then the reason for the command.
-constexpr Duration kProbeTimeout = 5s;
+constexpr Duration kDriveProbeTimeout = 5s;
 constexpr Duration kProbePollInterval = 1ms;
 
 Task<> probe_path(UringEnvironment& environment, std::string path, uint64_t expected_nonce,
@@ -26,7 +26,7 @@ Task<> store_identity(Drive& drive, Result<DriveIdentity>& identity) {
 }
 
 Task<> wait_for_probes(Environment& environment, const TaskScope& probes) {
-  const TimePoint deadline = environment.get_time() + kProbeTimeout;
+  const TimePoint deadline = environment.get_time() + kDriveProbeTimeout;
   while (!probes.is_empty() && environment.get_time() < deadline)
     co_await sleep_for(environment, kProbePollInterval);
 }

@@ -49,8 +49,8 @@ Status run_shell_command(AdminSession& session, const std::string& command, cons
   return make_error(ErrorCode::kIoError, "the {} command failed for {}", option_name, process.id);
 }
 
-Status restart_process(AdminSession& session, const MaintenanceOptions& options,
-                       const ServerProcess& process) {
+Status restart_server_process(AdminSession& session, const MaintenanceOptions& options,
+                              const ServerProcess& process) {
   TWINBLOCK_RETURN_IF_ERROR(check_restartable(session, options, process.id));
   if (!options.shell_command.empty()) return run_shell_command(session, options.shell_command, process);
   if (process.role == "etcd")
@@ -127,7 +127,7 @@ Status restart_manager(AdminSession& session, const MaintenanceOptions& options,
     session.sleep_for(kProbeInterval);
   }
   const uint64_t old_id = find_link(session, process.id).process_id();
-  TWINBLOCK_RETURN_IF_ERROR(restart_process(session, options, process));
+  TWINBLOCK_RETURN_IF_ERROR(restart_server_process(session, options, process));
   for (TimePoint exit_deadline = environment.get_time() + kExitTimeout;; session.sleep_for(kProbeInterval)) {
     const bool has_exited = find_link(session, process.id).process_id() != old_id;
     const bool is_running = std::ranges::count(probe_managers(session), process.id, &ManagerProbe::name) > 0;
@@ -446,8 +446,8 @@ Status restart_target(AdminSession& session, const MaintenanceOptions& options) 
     // A silent target may still serve a last copy. Any other obstacle may be one that its restart removes.
     if (!status.is_ok() && (!is_down || status.get_code() == ErrorCode::kBusy)) return status;
   }
-  TWINBLOCK_RETURN_IF_ERROR(
-      resume_on_failure(session, *before, restart_process(session, options, describe_target(*before))));
+  TWINBLOCK_RETURN_IF_ERROR(resume_on_failure(
+      session, *before, restart_server_process(session, options, describe_target(*before))));
   TWINBLOCK_RETURN_IF_ERROR(
       resume_on_failure(session, *before, wait_for_new_incarnation(session, *before, timer)));
   return options.skips_wait ? Status() : wait_until_healthy(session, timer.get_remaining_time());
@@ -479,7 +479,7 @@ Result<std::vector<std::string>> restart_cluster(AdminSession& session, const Ma
       continue;
     }
     TWINBLOCK_RETURN_IF_ERROR(process.role == "manager" ? restart_manager(session, step, process)
-                                                        : restart_process(session, step, process));
+                                                        : restart_server_process(session, step, process));
     TWINBLOCK_RETURN_IF_ERROR(wait_until_healthy(session, timer.get_remaining_time()));
   }
   // A target that was only silent at the start has returned with its old process.

@@ -1,5 +1,5 @@
 #include "client/mirror/mirror_client.h"
-#include "client/mirror/volume_verifier.h"
+#include "client/verification/volume_verifier.h"
 #include "tools/cli/admin_session.h"
 #include "tools/cli/output.h"
 

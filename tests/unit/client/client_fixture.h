@@ -5,13 +5,17 @@
 #include <deque>
 
 #include "client/control/client_node.h"
-#include "client/mirror/volume_verifier.h"
+#include "client/verification/volume_verifier.h"
 #include "manager/manager.h"
 #include "protocol/manager_connection.h"
 #include "sim_environment/metadata_service.h"
 #include "target/target_shard.h"
 
 namespace twinblock {
+
+constexpr auto kExclusive = pb::ATTACHMENT_MODE_EXCLUSIVE;
+constexpr auto kShared = pb::ATTACHMENT_MODE_SHARED;
+constexpr auto kReadOnly = pb::ATTACHMENT_MODE_READ_ONLY;
 
 using Bytes = std::vector<std::byte>;
 

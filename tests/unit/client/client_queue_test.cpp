@@ -6,8 +6,6 @@
 namespace twinblock {
 namespace {
 
-constexpr auto kExclusive = pb::ATTACHMENT_MODE_EXCLUSIVE;
-constexpr auto kShared = pb::ATTACHMENT_MODE_SHARED;
 constexpr const char* kNodeName = "node-with-queues";
 
 class ClientQueueTest : public ClientTest {

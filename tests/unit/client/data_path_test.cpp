@@ -3,9 +3,6 @@
 namespace twinblock {
 namespace {
 
-constexpr auto kExclusive = pb::ATTACHMENT_MODE_EXCLUSIVE;
-constexpr auto kShared = pb::ATTACHMENT_MODE_SHARED;
-
 TEST_F(ClientTest, ExclusiveWriteIsOneRequestPerReplicaAndSettlesLazily) {
   Client& client = attach(kExclusive);
   ASSERT_EQ(write_bytes(client, 0, make_bytes(1)), ErrorCode::kOk);

@@ -4,9 +4,6 @@
 namespace twinblock {
 namespace {
 
-constexpr auto kExclusive = pb::ATTACHMENT_MODE_EXCLUSIVE;
-constexpr auto kShared = pb::ATTACHMENT_MODE_SHARED;
-
 TEST_F(ClientTest, AbortedWritesSendNothingMore) {
   Client& aborted = attach(kShared);
   Client& other = attach(kShared);

@@ -5,9 +5,6 @@
 namespace twinblock {
 namespace {
 
-constexpr auto kExclusive = pb::ATTACHMENT_MODE_EXCLUSIVE;
-constexpr auto kShared = pb::ATTACHMENT_MODE_SHARED;
-
 class HalfWrittenBlockTest : public ClientTest,
                              public testing::WithParamInterface<std::tuple<pb::AttachmentMode, int>> {};
 

@@ -4,8 +4,6 @@
 namespace twinblock {
 namespace {
 
-constexpr auto kShared = pb::ATTACHMENT_MODE_SHARED;
-
 // Each target has two drives on one shard, and the replicas begin on the first ones.
 class MovedReplicaTest : public ClientTest {
  protected:

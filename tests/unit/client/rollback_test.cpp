@@ -8,9 +8,6 @@
 namespace twinblock {
 namespace {
 
-constexpr auto kExclusive = pb::ATTACHMENT_MODE_EXCLUSIVE;
-constexpr auto kReadOnly = pb::ATTACHMENT_MODE_READ_ONLY;
-
 class RollbackTest : public ClientTest {
  protected:
   void SetUp() override {

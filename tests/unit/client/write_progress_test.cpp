@@ -4,7 +4,6 @@
 namespace twinblock {
 namespace {
 
-constexpr auto kShared = pb::ATTACHMENT_MODE_SHARED;
 constexpr int kNodeCount = 32;
 
 struct PartialWriteLoad {

@@ -6,7 +6,7 @@
 namespace twinblock::manager {
 namespace {
 
-constexpr int kVolumeCount = 100;
+constexpr int kAdmittedVolumeCount = 100;
 constexpr int kBacklogRequestCount = 30 * RequestAdmission::kMaxRequestsPerRound;
 
 class RequestAdmissionTest : public ManagerFixture {
@@ -15,7 +15,7 @@ class RequestAdmissionTest : public ManagerFixture {
     metadata.max_transaction_size = 10000;
     start_cluster();
     create_volume("v");
-    for (int index = 0; index < kVolumeCount; ++index) create_volume(fmt::format("v{}", index), kMiB);
+    for (int index = 0; index < kAdmittedVolumeCount; ++index) create_volume(fmt::format("v{}", index), kMiB);
     for (const char* name : {"a", "b"}) add_node(name);
     simulation.run_for(1s);
     metadata.latency = 200ms;
@@ -57,7 +57,8 @@ class RequestAdmissionTest : public ManagerFixture {
   void expect_complete_burst(Duration timeout) {
     constexpr int kAttachCount = 12000;
     for (int index = 0; index < kAttachCount; ++index)
-      tasks.spawn(attach_with_retries(nodes[index % 2], fmt::format("v{}", index % kVolumeCount), timeout));
+      tasks.spawn(
+          attach_with_retries(nodes[index % 2], fmt::format("v{}", index % kAdmittedVolumeCount), timeout));
     // The commits alone take 19 s.
     simulation.run_until([&] { return attached_count == kAttachCount; }, 30s);
     ASSERT_EQ(attached_count, kAttachCount);

@@ -13,7 +13,6 @@ namespace {
 using Damage = ReplicaEvidence::Damage;
 using EpochKind = TrustEvidence::EpochKind;
 using HardwareChange = ReplicaEvidence::HardwareChange;
-using Role = ReplicaEvidence::Role;
 
 // Removes and returns the lowest digit of a mixed-radix number.
 template <typename Value>
@@ -35,7 +34,7 @@ TrustEvidence make_group_evidence(int number) {
 }
 
 ReplicaEvidence make_replica_evidence(int number) {
-  return {.role = take_digit<Role>(number, 3),
+  return {.role = take_digit<ReplicaEvidence::Role>(number, 3),
           .is_eligible = take_digit<bool>(number, 2),
           .is_merge_source = take_digit<bool>(number, 2),
           .is_reachable = take_digit<bool>(number, 2),
@@ -68,13 +67,13 @@ bool is_source(const ReplicaEvidence& replica) { return replica.is_merge_source 
 // The behavior of E6 for a group that no single source completes.
 bool do_all_members_supply_writes(const TrustEvidence& evidence) {
   const auto supplies_writes = [](const ReplicaEvidence& replica) {
-    return replica.role == Role::kFormer ||
+    return replica.role == ReplicaEvidence::Role::kFormer ||
            (is_source(replica) && replica.damage == Damage::kNone &&
             replica.commits.witness != WitnessResult::kContradiction &&
             (is_identified(replica) || replica.hardware_change == HardwareChange::kLocal));
   };
   const auto supplies_tail = [&](const ReplicaEvidence& replica) {
-    return replica.role != Role::kFormer && has_known_tail(evidence, replica);
+    return replica.role != ReplicaEvidence::Role::kFormer && has_known_tail(evidence, replica);
   };
   return !evidence.requires_reboot_confirmation && !evidence.do_nodes_contradict_all_replicas &&
          std::ranges::all_of(evidence.replicas, supplies_writes) &&
@@ -90,7 +89,8 @@ std::string_view find_violation(const TrustEvidence& evidence) {
   if (!is_proven &&
       (decision.missing_proof == MissingProof::kLastCommit) != replica.commits.may_lack_last_commit)
     return "a confirmation is requested only if it suffices";
-  if (decision.has_unknown_tail != (replica.role != Role::kFormer && !has_known_tail(evidence, replica)))
+  if (decision.has_unknown_tail !=
+      (replica.role != ReplicaEvidence::Role::kFormer && !has_known_tail(evidence, replica)))
     return "a dropped commit or a possible clone has an unknown tail";
   if (!replica.is_eligible || !replica.is_reachable)
     return decision.trust == Trust::kNone ? "" : "an ineligible or unreachable replica does not serve";
@@ -102,18 +102,19 @@ std::string_view find_violation(const TrustEvidence& evidence) {
   const bool can_merge = evidence.epoch_kind != EpochKind::kSalvage && !evidence.may_serve_elsewhere &&
                          !evidence.do_sources_share_target;
   if (decision.trust != Trust::kInMerge) {
-    const bool must_merge = can_merge && replica.role == Role::kInSync &&
+    const bool must_merge = can_merge && replica.role == ReplicaEvidence::Role::kInSync &&
                             (!is_proven || replica.commits.is_confirmed) &&
                             do_all_members_supply_writes(evidence);
     return must_merge ? "a power loss of all members needs no operator" : "";
   }
   if (!can_merge) return "a merge needs a record for its sources, and no serving originals";
-  if (!is_proven && replica.role != Role::kInSync) return "an unproven copy is not promoted";
+  if (!is_proven && replica.role != ReplicaEvidence::Role::kInSync) return "an unproven copy is not promoted";
   const bool has_proven_source = std::ranges::any_of(evidence.replicas, [&](const ReplicaEvidence& source) {
     return is_source(source) && has_proof(evidence, source);
   });
-  const bool has_member = std::ranges::any_of(
-      evidence.replicas, [](const ReplicaEvidence& other) { return other.role != Role::kFormer; });
+  const bool has_member = std::ranges::any_of(evidence.replicas, [](const ReplicaEvidence& other) {
+    return other.role != ReplicaEvidence::Role::kFormer;
+  });
   return has_proven_source || !has_member || do_all_members_supply_writes(evidence)
              ? ""
              : "a merge has a proven source, or every member";
@@ -126,7 +127,8 @@ TEST_P(TrustDecisionTest, EveryInputKeepsThePromises) {
   for (int number = 0; number < kReplicaInputCount; ++number) {
     const ReplicaEvidence replica = make_replica_evidence(number);
     // A former replica is no member, so it is never a merge source.
-    if (replica.role != Role::kFormer || !replica.is_merge_source) inputs.emplace_back(number, replica);
+    if (replica.role != ReplicaEvidence::Role::kFormer || !replica.is_merge_source)
+      inputs.emplace_back(number, replica);
   }
   TrustEvidence evidence = make_group_evidence(GetParam());
   for (const auto& [number, replica] : inputs) {
@@ -144,7 +146,8 @@ TEST_P(TrustDecisionTest, EveryInputKeepsThePromises) {
 INSTANTIATE_TEST_SUITE_P(GroupInputs, TrustDecisionTest, testing::Range(0, kGroupInputCount));
 
 TEST(ThreeReplicaTrustTest, AbsentMemberBlocksAMergeUntilASyncingSourceIsProven) {
-  TrustEvidence evidence{.replicas = {{}, {.role = Role::kSyncing, .is_eligible = false}, {}}};
+  TrustEvidence evidence{
+      .replicas = {{}, {.role = ReplicaEvidence::Role::kSyncing, .is_eligible = false}, {}}};
   EXPECT_EQ(decide_trust(evidence, 0).trust, Trust::kInMerge);
   evidence.replicas[2].is_reachable = false;
   EXPECT_EQ(decide_trust(evidence, 0).trust, Trust::kNone);

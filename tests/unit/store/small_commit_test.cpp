@@ -5,7 +5,7 @@
 namespace twinblock {
 namespace {
 
-constexpr uint32_t kBlockCount = 8;
+constexpr uint32_t kCommitBlockCount = 8;
 
 TEST(SmallCommit, LostDataWriteIsTorn) {
   StoreHarness harness(4 << 20);
@@ -128,7 +128,7 @@ TEST_F(EarlierCommitFormTest, DamagedUnitOfANewRecordHasNoEffect) {
 // The parameter is the write unit.
 class SmallCommitFaultTest : public testing::TestWithParam<uint32_t>, public StoreHarness {
  public:
-  using Versions = std::array<uint64_t, kBlockCount>;
+  using Versions = std::array<uint64_t, kCommitBlockCount>;
   struct Image {
     std::shared_ptr<sim::Disk> disk;
     Versions acknowledged_versions;
@@ -151,7 +151,7 @@ class SmallCommitFaultTest : public testing::TestWithParam<uint32_t>, public Sto
     images.clear();
     disk->write_observer = [this] { images.push_back({disk->clone(), acknowledged_versions}); };
     TaskScope tasks(process);
-    for (uint32_t block = 0; block < kBlockCount; ++block) tasks.spawn(write_versions(block, 6));
+    for (uint32_t block = 0; block < kCommitBlockCount; ++block) tasks.spawn(write_versions(block, 6));
     simulation.run_task(tasks.wait_for_all());
     disk->write_observer = {};
   }
@@ -185,7 +185,7 @@ class SmallCommitFaultTest : public testing::TestWithParam<uint32_t>, public Sto
   void open_and_check(size_t damage_count) {
     const bool is_reported = !open().is_ok() || store->get_statistics().discarded_record_count > 0;
     ASSERT_TRUE(!is_reported || damage_count > 1);
-    for (uint32_t block = 0; block < kBlockCount && !is_reported; ++block) {
+    for (uint32_t block = 0; block < kCommitBlockCount && !is_reported; ++block) {
       const RunBuffer result = read(block);
       const BlockRun run = result.runs.empty() ? BlockRun{.flags = kRunZero} : result.runs[0];
       if (damage_count > 0 && run.has_flag(kRunSuspect)) continue;

@@ -8,7 +8,7 @@
 namespace twinblock::test {
 namespace {
 
-constexpr const char* kDriveUuid = "drive-1";
+constexpr const char* kLeasedDriveUuid = "drive-1";
 
 // As seen from another host.
 class NoHostLocks final : public HostLocks {
@@ -41,8 +41,8 @@ class DefectiveRequestSlotDrive final : public WriteFilteringDrive {
 class LeasedDriveTest : public testing::Test {
  protected:
   LeasedDriveTest() {
-    format_medium(kDriveUuid);
-    EXPECT_TRUE(simulation.run_task(owner.acquire_lease(kDriveUuid, {})).is_ok());
+    format_medium(kLeasedDriveUuid);
+    EXPECT_TRUE(simulation.run_task(owner.acquire_lease(kLeasedDriveUuid, {})).is_ok());
     simulation.run_for(100ms);
   }
   void format_medium(const std::string& drive_uuid) {
@@ -64,7 +64,7 @@ class LeasedDriveTest : public testing::Test {
   // Returns whether the owner's write changes the medium after a takeover during a pause of the owner.
   bool is_written_after_takeover() {
     first_process.pause();
-    EXPECT_TRUE(simulation.run_task(contender.acquire_lease(kDriveUuid, {})).is_ok());
+    EXPECT_TRUE(simulation.run_task(contender.acquire_lease(kLeasedDriveUuid, {})).is_ok());
     EXPECT_TRUE(simulation.run_task(write_nonce(contender, NonceSlot::kFormatCommand, 2)).is_ok());
     first_process.resume();
     EXPECT_NE(wait_for_write().get_code(), ErrorCode::kTimeout);
@@ -96,7 +96,7 @@ class LeasedDriveTest : public testing::Test {
 
 TEST_F(LeasedDriveTest, UnreadableSlotsAdmitNoSecondWriter) {
   make_slots_unreadable();
-  const bool is_acquired = simulation.run_task(contender.acquire_lease(kDriveUuid, {})).is_ok();
+  const bool is_acquired = simulation.run_task(contender.acquire_lease(kLeasedDriveUuid, {})).is_ok();
   EXPECT_NE(is_acquired, can_write(owner));
 }
 
@@ -106,14 +106,14 @@ TEST_F(LeasedDriveTest, TakeoverWithoutAReadableRequestStopsTheOwner) {
   LeasedDrive successor(second_process,
                         std::make_unique<DefectiveRequestSlotDrive>(disk->open(second_process)), locks,
                         "second");
-  ASSERT_TRUE(simulation.run_task(successor.acquire_lease(kDriveUuid, {})).is_ok());
+  ASSERT_TRUE(simulation.run_task(successor.acquire_lease(kLeasedDriveUuid, {})).is_ok());
   EXPECT_FALSE(can_write(owner));
   EXPECT_TRUE(can_write(successor));
 }
 
 TEST_F(LeasedDriveTest, UnreadableSlotsHideNoTakeover) {
   first_process.pause();
-  ASSERT_TRUE(simulation.run_task(contender.acquire_lease(kDriveUuid, {})).is_ok());
+  ASSERT_TRUE(simulation.run_task(contender.acquire_lease(kLeasedDriveUuid, {})).is_ok());
   simulation.run_for(100ms);
   make_slots_unreadable();
   first_process.resume();
@@ -227,7 +227,7 @@ TEST_F(LeasedDriveTest, ReleaseWaitsForASubmittedWrite) {
 
 TEST_F(LeasedDriveTest, ReleaseKeepsTheLeaseOfASuccessor) {
   first_process.pause();
-  ASSERT_TRUE(simulation.run_task(contender.acquire_lease(kDriveUuid, {})).is_ok());
+  ASSERT_TRUE(simulation.run_task(contender.acquire_lease(kLeasedDriveUuid, {})).is_ok());
   first_process.resume();
   simulation.run_task(owner.release_lease());
   EXPECT_EQ(read_holder_name(), "second");

@@ -1,7 +1,7 @@
 // The copies are not read at one instant, so a write in flight looks like a difference. But versions only
 // grow: a difference is real only if a copy does not reach the version that another one had when it was first
 // seen.
-#include "client/mirror/volume_verifier.h"
+#include "client/verification/volume_verifier.h"
 
 #include <fmt/format.h>
 
