@@ -18,7 +18,9 @@ function(twinblock_add_library name)
   target_link_libraries(twinblock_${name} PUBLIC ${ARGN})
 endfunction()
 
-# Defines the GoogleTest program <name>_test from the .cpp files below the current directory.
+# Defines the GoogleTest program <name>_test from the .cpp files below the current directory, and adds it to the
+# target "unit_tests".
+add_custom_target(unit_tests)
 function(twinblock_add_test name)
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
   add_executable(${name}_test ${sources})
@@ -26,7 +28,9 @@ function(twinblock_add_test name)
   target_compile_options(${name}_test PRIVATE -O0)
   target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock GTest::gtest_main)
-  gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 PROPERTIES TIMEOUT 600)
+  gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
+                       PROPERTIES TIMEOUT 600 LABELS ${name}_test)
+  add_dependencies(unit_tests ${name}_test)
 endfunction()
 
 # Defines the libFuzzer program <name>_fuzzer from <name>_fuzzer.cpp, and adds it to the target "fuzzers".
