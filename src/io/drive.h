@@ -57,6 +57,8 @@ class Drive {
   virtual Task<Status> read_uncached(uint64_t offset_bytes, MutableByteSpan data) {
     return read(offset_bytes, data);
   }
+  // Returns the first offset from `offset_bytes` on that is not in a hole of a sparse file, or the size.
+  virtual Task<uint64_t> find_next_data(uint64_t offset_bytes) { co_return offset_bytes; }
   // These bytes, and no others, are durable on completion.
   virtual Task<Status> write_durably(uint64_t offset_bytes, ByteSpan data) = 0;
   // Readable on completion, and durable after a later sync(). The writes must not overlap.
