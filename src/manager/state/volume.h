@@ -74,6 +74,7 @@ struct Volume : std::enable_shared_from_this<Volume> {
   uint64_t resume_fence_version = 0;  // A group that has completed the running fence continues with this one.
   // If the later fences only resume attachments: the last one that a reservation report awaits.
   std::optional<uint64_t> report_fence_version;
+  bool is_in_hold_attempt = false;  // S7: writable attaches wait, so that the set of writers cannot grow.
   WaitQueue changes;
 
   const pb::VolumeState& get_state() const { return stored->state(); }
