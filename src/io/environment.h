@@ -5,6 +5,7 @@
 #include <boost/intrusive/list.hpp>
 #include <boost/intrusive/set.hpp>
 #include <functional>
+#include <memory>
 
 #include "base/random.h"
 #include "base/time.h"
@@ -33,6 +34,7 @@ class Callback final : public Runnable {
 };
 
 class Environment;
+class StepScheduler;
 
 // Schedules a Runnable at a deadline. Destroying the timer cancels it.
 class Timer
@@ -54,8 +56,8 @@ class Timer
 
 class Environment {
  public:
-  explicit Environment(uint64_t random_seed) : random_(random_seed) {}
-  virtual ~Environment() = default;
+  explicit Environment(uint64_t random_seed);
+  virtual ~Environment();
 
   virtual TimePoint get_time() const = 0;
   // Spinning or asleep. A polling loop always uses a whole core, so only this shows its load. Simulated work
@@ -79,23 +81,33 @@ class Environment {
     runnable.unlink();
     low_priority_queue_.push_back(runnable);
   }
+  // For work that can form a backlog. See io/step_scheduler.h.
+  StepScheduler& get_step_scheduler() { return *step_scheduler_; }
   // Replaces the previous deadline of `timer`. kNoDeadline cancels it.
   void arm_timer(Timer& timer, TimePoint deadline);
 
   // For the implementation's loop. Fires the due timers, then runs the run queue and the idle queue until
-  // they are empty. Returns whether anything ran.
+  // they are empty, and the steps of one iteration. Returns whether anything ran.
   bool run_ready_work();
   bool has_ready_work() const { return has_foreground_work() || !low_priority_queue_.empty(); }
   TimePoint get_next_deadline() const { return timers_.empty() ? kNoDeadline : timers_.begin()->deadline_; }
 
  private:
-  bool has_foreground_work() const { return !run_queue_.empty() || !idle_queue_.empty(); }
+  friend class StepScheduler;
+
+  // Whether the loop has events to collect or requests to submit. It makes no system call.
+  virtual bool has_pending_events() const { return false; }
+  bool has_foreground_work() const { return !run_queue_.empty() || !idle_queue_.empty() || may_have_steps_; }
+  // Runs the run queue, the steps that `run_step` grants, and the idle queue, in this order of priority.
+  void run_queues(bool (StepScheduler::*run_step)());
 
   Random random_;
   IntrusiveList<Runnable> run_queue_;
   IntrusiveList<Runnable> idle_queue_;
   IntrusiveList<Runnable> low_priority_queue_;
   boost::intrusive::multiset<Timer, boost::intrusive::constant_time_size<false>> timers_;
+  std::unique_ptr<StepScheduler> step_scheduler_;
+  bool may_have_steps_ = false;
 };
 
 }  // namespace twinblock

@@ -1,4 +1,5 @@
 // Stream, Listener and Network on top of Pipe.
+#include "io/receive_pacer.h"
 #include "io/synchronization.h"
 #include "sim_environment/pipe.h"
 #include "sim_environment/simulation.h"
@@ -49,6 +50,7 @@ class SimulatedStream final : public Stream {
   void set_receiving(bool is_receiving) override {
     if (std::exchange(is_receiving_, is_receiving) != is_receiving && is_receiving) present_again();
   }
+  void set_receive_pacer(ReceivePacer& pacer) override { pacer_ = &pacer; }
   bool has_peer_closed() const override { return is_closed_; }
   const PeerIdentity& get_peer() const override { return peer_; }
 
@@ -108,12 +110,32 @@ class SimulatedStream final : public Stream {
     if (queued_.empty() && handler_ != nullptr && !is_closed_) handler_->on_drain();
   }
 
-  void deliver_bytes() {
-    if (handler_ == nullptr || !is_receiving_ || has_reported_close_) return;
-    const bool has_new_bytes = std::exchange(must_present_again_, false) || !arrived_.empty();
-    input_->unread_bytes -= arrived_.size();
+  bool can_deliver() const { return handler_ != nullptr && is_receiving_ && !has_reported_close_; }
+
+  void receive_bytes() {
+    if (!can_deliver()) return;
+    if (pacer_ == nullptr || arrived_.empty()) return deliver_bytes(arrived_.size());
+    pacer_->schedule_receive(read_callback_);
+    if (must_present_again_) deliver_bytes(0);
+  }
+
+  void read_paced_bytes() {
+    if (!can_deliver() || arrived_.empty()) return;
+    const size_t size_bytes = std::min(arrived_.size(), pacer_->get_receive_limit_bytes());
+    const bool has_more_input = size_bytes < arrived_.size();
+    pacer_->record_receive(size_bytes, has_more_input);
+    if (has_more_input && !receive_callback_.is_linked()) process_.schedule(receive_callback_);
+    deliver_bytes(size_bytes);
+  }
+
+  // Reads `size_bytes` of arrived_.
+  void deliver_bytes(size_t size_bytes) {
+    const bool has_new_bytes = std::exchange(must_present_again_, false) || size_bytes > 0;
+    input_->unread_bytes -= size_bytes;
     if (input_->window_callback) input_->window_callback();
-    append_bytes(unconsumed_, std::move(arrived_));
+    Buffer new_bytes = std::exchange(arrived_, Buffer(ByteSpan(arrived_).subspan(size_bytes)));
+    new_bytes.resize(size_bytes);
+    append_bytes(unconsumed_, std::move(new_bytes));
     if (has_new_bytes && !unconsumed_.empty()) {
       // A local owns the bytes, because the handler may destroy this stream.
       const Buffer bytes = std::move(unconsumed_);
@@ -125,7 +147,7 @@ class SimulatedStream final : public Stream {
       TWINBLOCK_CHECK(consumed_bytes <= bytes.size());
       unconsumed_.append(ByteSpan(bytes).subspan(consumed_bytes));
     }
-    if (is_closed_ && is_receiving_ && !must_present_again_) {
+    if (is_closed_ && arrived_.empty() && is_receiving_ && !must_present_again_) {
       has_reported_close_ = true;
       handler_->on_close(Status(ErrorCode::kUnavailable, "the connection was closed"));
     }
@@ -136,6 +158,7 @@ class SimulatedStream final : public Stream {
   std::shared_ptr<Pipe> output_;
   PeerIdentity peer_;
   StreamHandler* handler_ = nullptr;
+  ReceivePacer* pacer_ = nullptr;
   Buffer queued_;
   Buffer arrived_;
   Buffer unconsumed_;
@@ -147,7 +170,8 @@ class SimulatedStream final : public Stream {
   bool* is_destroyed_ = nullptr;
   WaitQueue state_changes_{process_};
   Callback flush_callback_{[this] { flush_queue(); }};
-  Callback receive_callback_{[this] { deliver_bytes(); }};
+  Callback receive_callback_{[this] { receive_bytes(); }};
+  Callback read_callback_{[this] { read_paced_bytes(); }};
 };
 
 }  // namespace
