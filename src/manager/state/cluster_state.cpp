@@ -25,10 +25,18 @@ double get_shard_weight(const Drive& drive) {
   return std::clamp(drive.shard->drives.size() / mean_count, 0.75, 1.25);
 }
 
+void reindex_for_columns(ClusterState& state, Drive& drive) {
+  if (drive.column_key) state.column_drives.erase(*drive.column_key);
+  drive.column_key = drive.load_key;
+  if (!drive.column_key) return;
+  drive.column_key->first = std::max(drive.load_key->first, drive.min_column_load);
+  state.column_drives[*drive.column_key] = &drive;
+}
+
 void reindex_drive(ClusterState& state, Drive& drive) {
   if (drive.load_key) state.placeable_drives.erase(*drive.load_key);
   drive.load_key.reset();
-  if (!drive.is_placeable() || drive.stored->capacity_bytes() == 0) return;
+  if (!drive.is_placeable() || drive.stored->capacity_bytes() == 0) return reindex_for_columns(state, drive);
   const double fraction =
       static_cast<double>(drive.provisioned_bytes) /
       (static_cast<double>(drive.stored->capacity_bytes()) * state.options.overcommit_ratio);
@@ -38,6 +46,7 @@ void reindex_drive(ClusterState& state, Drive& drive) {
   // The random part breaks ties, so that equally loaded drives do not always pair up in the same way.
   drive.load_key = Drive::LoadKey(load, state.environment.get_random()());
   state.placeable_drives[*drive.load_key] = &drive;
+  reindex_for_columns(state, drive);
 }
 
 void count_shared_group(const Group& group, int sign) {
@@ -154,6 +163,18 @@ void ClusterState::remove_drive(Drive& drive) {
 void ClusterState::update_placeability(Drive& drive) {
   ++capacity_version;
   reindex_drive(*this, drive);
+}
+
+void ClusterState::set_min_column_load(Drive& drive, double load) {
+  drive.min_column_load = load;
+  reindex_for_columns(*this, drive);
+}
+
+void ClusterState::update_unknown_racks() {
+  const bool has_labels =
+      std::ranges::any_of(targets, [](const auto& entry) { return !entry.second.stored->rack().empty(); });
+  for (auto& [name, target] : targets) target.is_rack_unknown = has_labels && target.stored->rack().empty();
+  ++capacity_version;
 }
 
 Group& ClusterState::add_group(GroupId id, uint32_t copy_count) {
