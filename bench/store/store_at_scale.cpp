@@ -65,7 +65,7 @@ class ScaleBenchmark {
 
  private:
   BlockRange locate_blocks(uint64_t index, uint32_t count) const {
-    return {{GroupId{1}, static_cast<uint32_t>(index / segment_block_count_), LayerId{1}},
+    return {{GroupId{1}, static_cast<uint32_t>(index / segment_block_count_), NamespaceId{1}},
             static_cast<uint32_t>(index % segment_block_count_),
             count};
   }

@@ -101,7 +101,7 @@ class StoreBenchmark {
   Location locate(uint64_t index) const {
     const uint32_t segment = index / blocks_per_segment_;
     return {*stores_[segment % options_.drive_count],
-            {GroupId{1}, segment, LayerId{1}},
+            {GroupId{1}, segment, NamespaceId{1}},
             static_cast<uint32_t>(index % blocks_per_segment_)};
   }
 
@@ -212,7 +212,7 @@ class StoreBenchmark {
         runs.push_back(
             {static_cast<uint32_t>(index % blocks_per_segment_ + offset), 1, {1, 1}, checksums_[offset]});
       }
-      const SegmentId segment{GroupId{2}, static_cast<uint32_t>(index / blocks_per_segment_), LayerId{2}};
+      const SegmentId segment{GroupId{2}, static_cast<uint32_t>(index / blocks_per_segment_), NamespaceId{2}};
       const ByteSpan data = ByteSpan(patterns_).first(kCopyBlockCount * kBlockSize);
       check_status(
           (co_await stores_[0]->write(segment, to_span(runs), data, WriteClass::kBackground)).get_status());

@@ -8,12 +8,13 @@ namespace twinblock {
 
 // Distinct integer types. Zero means "none". Volume and attachment ids are never reused.
 enum class VolumeId : uint64_t {};
-enum class LayerId : uint64_t {};  // The key under which a store keeps the blocks of a volume.
+enum class NamespaceId : uint64_t {};  // The key under which a store keeps the blocks of a volume.
 enum class AttachmentId : uint64_t {};
 enum class GroupId : uint32_t {};
 enum class Epoch : uint32_t {};
 enum class Token : uint64_t {};
 enum class LockId : uint64_t {};  // Unique and increasing within one attachment and process.
+enum class LayerNumber : uint32_t {};  // S1. Zero is the first layer of a volume.
 
 template <typename Enum>
 constexpr auto to_integer(Enum value) {
@@ -47,26 +48,29 @@ struct Version {
 
 constexpr Version make_version(Token token, uint64_t minor) { return {to_integer(token), minor}; }
 
-// The higher bits of a layer id select a layer of the volume. See target/recovery/version_layers.h.
+// The higher bits of a namespace id select other versions of the volume's blocks (R12).
+// See target/recovery/version_namespaces.h.
 constexpr int kVolumeIdBitCount = 56;
 
-// The first layer of a volume has the id of that volume.
-constexpr LayerId get_first_layer_id(VolumeId volume_id) { return LayerId{to_integer(volume_id)}; }
+// The namespace of a volume's own blocks has the id of that volume.
+constexpr NamespaceId get_volume_namespace_id(VolumeId volume_id) {
+  return NamespaceId{to_integer(volume_id)};
+}
 
-// A segment belongs to one group for life. The index is unique within the layer.
+// A segment belongs to one group for life. The index is unique within the namespace.
 struct SegmentId {
   GroupId group_id{};
   uint32_t index = 0;
-  LayerId layer_id{};
+  NamespaceId namespace_id{};
   // For authorization, layouts and fairness.
   constexpr VolumeId get_volume_id() const {
-    return VolumeId{to_integer(layer_id) & ((uint64_t{1} << kVolumeIdBitCount) - 1)};
+    return VolumeId{to_integer(namespace_id) & ((uint64_t{1} << kVolumeIdBitCount) - 1)};
   }
   auto operator<=>(const SegmentId&) const = default;
 };
 
 inline uint64_t hash_value(const SegmentId& segment) {
-  return to_integer(segment.layer_id) * 0x9e3779b97f4a7c15 + segment.index;
+  return to_integer(segment.namespace_id) * 0x9e3779b97f4a7c15 + segment.index;
 }
 
 struct BlockRange {

@@ -61,7 +61,8 @@ std::string_view get_error_name(ErrorCode code) {
                                                                   "not ready",
                                                                   "retry",
                                                                   "lock busy",
-                                                                  "lock not held"});
+                                                                  "lock not held",
+                                                                  "stale layer"});
   const auto index = static_cast<size_t>(code);
   return index < kNames.size() ? kNames[index] : "unknown error";
 }

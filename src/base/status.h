@@ -39,6 +39,7 @@ enum class ErrorCode : uint8_t {
   kRetry,        // T6: the grant count is stale.
   kLockBusy,     // L1: a try-lock failed.
   kLockNotHeld,  // L3
+  kStaleLayer,   // S3: the replica has a newer live layer, or the addressed layer is removed.
 };
 
 std::string_view get_error_name(ErrorCode code);

@@ -1,5 +1,6 @@
 // Which earlier releases can run in one cluster with this one: 1.1.0, whose managers and targets must be gone
-// at feature level 3, and 1.2.0, whose managers and targets must be gone at level 4.
+// at feature level 3, 1.2.0, whose managers and targets must be gone at level 4, and 1.3.0, likewise at
+// level 5.
 #pragma once
 
 #include "base/status.h"

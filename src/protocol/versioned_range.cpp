@@ -6,7 +6,7 @@ namespace twinblock {
 
 pb::VersionedRange make_versioned_range(const BlockRange& range, Version version) {
   pb::VersionedRange entry;
-  entry.set_volume_id(to_integer(range.segment.layer_id));
+  entry.set_volume_id(to_integer(range.segment.namespace_id));
   entry.set_segment_index(range.segment.index);
   entry.set_first_block(range.first_block);
   entry.set_block_count(range.block_count);
@@ -16,9 +16,10 @@ pb::VersionedRange make_versioned_range(const BlockRange& range, Version version
 }
 
 BlockRange get_block_range(GroupId group_id, const pb::VersionedRange& entry) {
-  return {{.group_id = group_id, .index = entry.segment_index(), .layer_id = LayerId{entry.volume_id()}},
-          entry.first_block(),
-          entry.block_count()};
+  return {
+      {.group_id = group_id, .index = entry.segment_index(), .namespace_id = NamespaceId{entry.volume_id()}},
+      entry.first_block(),
+      entry.block_count()};
 }
 
 uint32_t get_retained_block_count(const pb::GroupRecord& group, const SegmentId& segment) {

@@ -19,7 +19,8 @@ uint64_t count_column_blocks(uint64_t extent_block_count, size_t column, size_t 
 
 }  // namespace
 
-VolumeLayout::VolumeLayout(const pb::VolumeRecord& volume) : volume_id_(VolumeId{volume.volume_id()}) {
+VolumeLayout::VolumeLayout(const pb::VolumeRecord& volume)
+    : volume_id_(VolumeId{volume.volume_id()}), layers_(volume.layers()) {
   for (const pb::VolumeExtent& record : volume.extents()) {
     Extent extent{block_count_, record.column_block_count(), segment_count_, {}};
     for (const uint32_t group_id : record.group_ids()) extent.group_ids.push_back(GroupId{group_id});
@@ -40,7 +41,7 @@ BlockRange VolumeLayout::make_range(const Extent& extent, size_t column, uint64_
   const auto index = static_cast<uint32_t>(
       extent.first_segment_index + column_block / kMaxSegmentBlockCount * extent.group_ids.size() + column);
   const auto first_block = static_cast<uint32_t>(column_block % kMaxSegmentBlockCount);
-  return {{extent.group_ids[column], index, get_first_layer_id(volume_id_)},
+  return {{extent.group_ids[column], index, get_volume_namespace_id(volume_id_)},
           first_block,
           static_cast<uint32_t>(std::min<uint64_t>(block_count, kMaxSegmentBlockCount - first_block))};
 }
@@ -82,9 +83,10 @@ const VolumeLayout::Extent& VolumeLayout::find_extent_of_segment(uint32_t segmen
 }
 
 uint64_t VolumeLayout::get_volume_block(const SegmentId& segment, uint32_t segment_block) const {
-  const Extent& extent = find_extent_of_segment(segment.index);
+  const uint32_t base_index = layers_.move_to_layer(segment, LayerNumber{0}).index;
+  const Extent& extent = find_extent_of_segment(base_index);
   const size_t column_count = extent.group_ids.size();
-  const uint64_t index = segment.index - extent.first_segment_index;
+  const uint64_t index = base_index - extent.first_segment_index;
   const uint64_t column_block = index / column_count * kMaxSegmentBlockCount + segment_block;
   const uint64_t unit = column_block / kStripeUnitBlockCount * column_count + index % column_count;
   return extent.first_block + unit * kStripeUnitBlockCount + column_block % kStripeUnitBlockCount;
@@ -101,18 +103,38 @@ BlockRange VolumeLayout::truncate_range(BlockRange range, uint64_t volume_block_
 }
 
 std::optional<BlockRange> VolumeLayout::find_segment(const SegmentId& segment) const {
-  if (segment.index >= segment_count_) return std::nullopt;
-  const Extent& extent = find_extent_of_segment(segment.index);
-  const uint64_t index = segment.index - extent.first_segment_index;
+  SegmentId base = segment;
+  if (layers_.is_layered()) [[unlikely]] {
+    if (!layers_.contains(layers_.get_layer(segment))) return std::nullopt;
+    base = layers_.move_to_layer(segment, LayerNumber{0});
+  }
+  if (base.index >= segment_count_) return std::nullopt;
+  const Extent& extent = find_extent_of_segment(base.index);
+  const uint64_t index = base.index - extent.first_segment_index;
   const uint64_t column_block = index / extent.group_ids.size() * kMaxSegmentBlockCount;
   const BlockRange range = make_range(extent, index % extent.group_ids.size(), column_block,
                                       extent.column_block_count - column_block);
-  return range.segment == segment ? std::optional(range) : std::nullopt;
+  if (range.segment != base) return std::nullopt;
+  return BlockRange{segment, range.first_block, range.block_count};
 }
 
 std::vector<BlockRange> VolumeLayout::list_segments(GroupId group_id) const {
   std::vector<BlockRange> ranges = locate_segment_ranges(0, block_count_);
   std::erase_if(ranges, [&](const BlockRange& range) { return range.segment.group_id != group_id; });
+  return repeat_in_all_layers(std::move(ranges));
+}
+
+std::vector<BlockRange> VolumeLayout::list_all_segments() const {
+  return repeat_in_all_layers(locate_segment_ranges(0, block_count_));
+}
+
+std::vector<BlockRange> VolumeLayout::repeat_in_all_layers(std::vector<BlockRange> ranges) const {
+  const size_t range_count = ranges.size();
+  for (const auto layers = layers_.list_all_layers();
+       const LayerNumber layer : std::span(layers.data(), layers.size()).subspan(1)) {
+    for (size_t index = 0; index < range_count; ++index)
+      ranges.push_back(layers_.move_to_layer(ranges[index], layer));
+  }
   return ranges;
 }
 

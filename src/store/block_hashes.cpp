@@ -16,14 +16,14 @@ constexpr GroupId kPreviousHashGroupId{UINT32_MAX - 1};
 struct HashFields {
   uint32_t segment_index = 0;
   uint32_t checksum = 0;
-  LayerId layer_id{};
+  NamespaceId namespace_id{};
   Version version;
 };
 using HashArray = std::array<uint32_t, kHashesPerEntry>;
 
 LogEntry encode_hashes(GroupId group_id, const HashArray& values) {
   const auto fields = std::bit_cast<HashFields>(values);
-  return {{group_id, fields.segment_index, fields.layer_id},
+  return {{group_id, fields.segment_index, fields.namespace_id},
           {.payload = 1,
            .entry_kind = to_integer(EntryKind::kSettle),
            .version = fields.version,
@@ -32,7 +32,7 @@ LogEntry encode_hashes(GroupId group_id, const HashArray& values) {
 }
 
 HashArray decode_hashes(const LogEntry& entry) {
-  const HashFields fields{entry.segment.index, entry.extent.checksum, entry.segment.layer_id,
+  const HashFields fields{entry.segment.index, entry.extent.checksum, entry.segment.namespace_id,
                           entry.extent.version};
   return std::bit_cast<HashArray>(fields);
 }

@@ -23,13 +23,13 @@ enum class VersionFilter : uint8_t { kIntact, kAll };
 
 struct UnsettledQuery {
   GroupId group_id{};
-  std::optional<LayerId> layer_id;
+  std::optional<NamespaceId> namespace_id;
   TimePoint written_before = kNoDeadline;  // Recovered blocks count as written when the store was opened.
   size_t max_range_count = SIZE_MAX;
 };
 
-struct LayerUsage {
-  LayerId layer_id{};
+struct NamespaceUsage {
+  NamespaceId namespace_id{};
   uint64_t used_bytes = 0;
 };
 
@@ -103,16 +103,17 @@ class BlockIo {
   // Durably empties the set, as does the deletion of the whole group.
   virtual Task<Status> clear_received_versions(GroupId group_id) = 0;
 
-  // The segments that hold anything, in order of their groups, layers and indexes.
-  virtual std::vector<SegmentId> list_segments(GroupId group_id, std::optional<LayerId> layer_id) const = 0;
+  // The segments that hold anything, in order of their groups, namespaces and indexes.
+  virtual std::vector<SegmentId> list_segments(GroupId group_id,
+                                               std::optional<NamespaceId> namespace_id) const = 0;
   std::vector<SegmentId> list_segments(GroupId group_id) const { return list_segments(group_id, {}); }
   virtual std::optional<SegmentId> find_next_segment(const SegmentId& position) const = 0;
-  // Upper bounds of the bytes of data. None of these visits other segments. A listed layer may be empty.
+  // Upper bounds of the bytes of data. None of these visits other segments. A listed namespace may be empty.
   virtual uint64_t get_used_bytes(SegmentId segment) const = 0;
   virtual uint64_t get_group_used_bytes(GroupId group_id) const = 0;
-  virtual std::vector<LayerUsage> list_layers(GroupId group_id) const = 0;
-  // Durably forgets the segments of the group, or only those of one layer, and frees their space.
-  virtual Task<Status> delete_segments(GroupId group_id, std::optional<LayerId> layer_id) = 0;
+  virtual std::vector<NamespaceUsage> list_namespaces(GroupId group_id) const = 0;
+  // Durably forgets the segments of the group, or only those of one namespace, and frees their space.
+  virtual Task<Status> delete_segments(GroupId group_id, std::optional<NamespaceId> namespace_id) = 0;
 };
 
 }  // namespace twinblock

@@ -21,8 +21,8 @@ void VolumeUsageReporter::add_to_report(TargetDrive& drive, TimePoint now, pb::P
   int64_t report_bytes = 0;
   for (const auto& [group_id, replica] : drive.get_replicas()) {
     std::map<VolumeId, uint64_t> bytes_by_volume;
-    for (const LayerUsage& layer : store.list_layers(group_id))
-      bytes_by_volume[SegmentId{.layer_id = layer.layer_id}.get_volume_id()] += layer.used_bytes;
+    for (const NamespaceUsage& usage : store.list_namespaces(group_id))
+      bytes_by_volume[SegmentId{.namespace_id = usage.namespace_id}.get_volume_id()] += usage.used_bytes;
     pb::VolumeUsage& usage = *report.add_volume_usages();
     usage.set_drive_uuid(store.get_identity().drive_uuid);
     usage.set_group_id(to_integer(group_id));

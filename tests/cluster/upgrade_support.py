@@ -5,7 +5,7 @@ import shutil
 
 from harness.machine import TWINBLOCK, wait_until
 
-HIGHEST_FEATURE_LEVEL = 4
+HIGHEST_FEATURE_LEVEL = 5
 
 
 def install_binary(cluster, binary_path):

@@ -38,7 +38,7 @@ RawRequest consume_request(FuzzedDataProvider& input, const ScriptedCluster& clu
     header.epoch = Epoch{consume_number(input, 4)};
     header.attachment_id = AttachmentId{consume_number(input, 6)};
     header.range.segment = {GroupId{consume_number(input, 3)}, consume_number(input, 2),
-                            LayerId{consume_number(input, 4)}};
+                            NamespaceId{consume_number(input, 4)}};
     header.access_generation = consume_number(input, 2);
   }
   uint32_t block = first_block;

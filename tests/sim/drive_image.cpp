@@ -5,7 +5,7 @@
 #include "sim_environment/stored_disk.h"
 #include "store/disk_format.h"
 #include "target/drive_records.h"
-#include "target/recovery/version_layers.h"
+#include "target/recovery/version_namespaces.h"
 
 namespace twinblock::sim {
 namespace {
@@ -46,7 +46,7 @@ Task<std::map<Version, BlockRun>> read_stored_versions(BlockStore& store, BlockR
   RunBuffer content;
   for (uint8_t rank = 0; rank < kVersionRankCount; ++rank) {
     const Status status =
-        co_await store.read(to_version_layer(block, {kind, rank}), ReadMode::kData, content);
+        co_await store.read(to_version_namespace(block, {kind, rank}), ReadMode::kData, content);
     if (!status.is_ok() || content.runs.empty()) break;
     if (is_intact(content.runs.front())) runs.emplace(content.runs.front().version, content.runs.front());
   }

@@ -219,7 +219,7 @@ RawRequest ScriptedCluster::make_request(Opcode opcode, AttachmentId attachment_
                       .attachment_id = attachment_id,
                       .range = {kSegment, first_block, block_count}}};
   if (attachment_id == kOtherVolumeWriter)
-    request.header.range.segment.layer_id = get_first_layer_id(kOtherVolumeId);
+    request.header.range.segment.namespace_id = get_volume_namespace_id(kOtherVolumeId);
   return request;
 }
 

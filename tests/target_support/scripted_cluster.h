@@ -16,7 +16,7 @@ namespace twinblock::test {
 constexpr GroupId kGroupId{1};
 constexpr VolumeId kVolumeId{1};
 constexpr VolumeId kOtherVolumeId{2};
-constexpr SegmentId kSegment{kGroupId, 0, get_first_layer_id(kVolumeId)};
+constexpr SegmentId kSegment{kGroupId, 0, get_volume_namespace_id(kVolumeId)};
 // Attachment N belongs to "client:node-N".
 constexpr AttachmentId kWriter{1};
 constexpr AttachmentId kSecondWriter{2};

@@ -15,7 +15,7 @@ void DelegatedRepairs::add_delegation(const pb::RepairDelegation& delegation) {
   for (const pb::VersionedRange& range : delegation.ranges()) {
     const SegmentId segment{.group_id = GroupId{delegation.group_id()},
                             .index = range.segment_index(),
-                            .layer_id = LayerId{delegation.volume_id()}};
+                            .namespace_id = NamespaceId{delegation.volume_id()}};
     repairs_[{segment, range.first_block(), range.block_count()}] = {
         Epoch{delegation.epoch()}, delegation.group().replicas_size(), last_deadline_};
   }

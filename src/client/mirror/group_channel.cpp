@@ -232,8 +232,8 @@ Task<Status> GroupChannel::update_block(const IoContext& io, BlockUpdate update)
 Task<Status> GroupChannel::probe_replicas(const IoContext& io, VolumeId volume_id) {
   for (;;) {
     const EpochContext context(io, *group_);
-    ReplicaFanOut fan_out(
-        context, {.segment = {.group_id = group_->get_id(), .layer_id = get_first_layer_id(volume_id)}});
+    ReplicaFanOut fan_out(context, {.segment = {.group_id = group_->get_id(),
+                                                .namespace_id = get_volume_namespace_id(volume_id)}});
     if (context.members.is_serving) {
       fan_out.send(context.members.all, Opcode::kProbe);
     } else {
@@ -249,8 +249,8 @@ Task<Status> GroupChannel::contact_replicas(const IoContext& io, VolumeId volume
   // A token needs write access, and a refusal has no clock for the check of hidden pauses (F4).
   if (!io_state_.is_exclusive || !io_state_.requester.can_write || has_exclusive_token())
     return probe_replicas(io, volume_id);
-  return acquire_exclusive_token(io,
-                                 {.group_id = group_->get_id(), .layer_id = get_first_layer_id(volume_id)});
+  return acquire_exclusive_token(
+      io, {.group_id = group_->get_id(), .namespace_id = get_volume_namespace_id(volume_id)});
 }
 
 }  // namespace twinblock

@@ -322,8 +322,8 @@ void RollbackGuard::check_merge_sources(const std::vector<pb::MergeSource>& sour
 }
 
 Task<Status> RollbackGuard::check_sequences(const EpochContext& context) {
-  ReplicaFanOut fan_out(
-      context, {.segment = {.group_id = group_.get_id(), .layer_id = get_first_layer_id(volume_id_)}});
+  ReplicaFanOut fan_out(context, {.segment = {.group_id = group_.get_id(),
+                                              .namespace_id = get_volume_namespace_id(volume_id_)}});
   fan_out.send(context.members.all, Opcode::kProbe);
   TWINBLOCK_CO_RETURN_IF_ERROR(co_await fan_out);
   if (!context.is_current()) co_return ErrorCode::kStaleEpoch;

@@ -31,6 +31,10 @@ bool is_upgrading(const ClusterState& state) {
          !state.targets.empty();
 }
 
+std::string_view get_oldest_release(FeatureLevel level) {
+  return level < FeatureLevel::kLevel3 ? "1.1.0" : level < FeatureLevel::kLevel4 ? "1.2.0" : "1.3.0";
+}
+
 void set_highest_feature_level(ClusterState& state) {
   spdlog::info("the feature level is now {}", to_integer(kHighestFeatureLevel));
   state.edit_cluster().set_feature_level(to_integer(kHighestFeatureLevel));
@@ -59,7 +63,7 @@ std::optional<pb::Problem> find_upgrade_problem(const ClusterState& state) {
   const FeatureLevel level = state.get_feature_level();
   problem.set_description(
       fmt::format("the cluster is at feature level {}, so only the guarantees of release {} hold",
-                  to_integer(level), level < FeatureLevel::kLevel3 ? "1.1.0" : "1.2.0"));
+                  to_integer(level), get_oldest_release(level)));
   problem.set_action(names.empty() ? "wait: the level is about to rise"
                                    : fmt::format("upgrade and start, or remove, {}", fmt::join(names, ", ")));
   return problem;

@@ -83,6 +83,7 @@ int get_http_status(ErrorCode code) {
     case ErrorCode::kRetry:
     case ErrorCode::kLockBusy:
     case ErrorCode::kLockNotHeld:
+    case ErrorCode::kStaleLayer:
       break;
   }
   return 500;

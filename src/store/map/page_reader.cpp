@@ -32,7 +32,7 @@ Task<> PageReader::load_pages(SegmentId segment, std::vector<Leaf> leaves) {
       mark_coverage("store_map_page_damaged");
       spdlog::error("drive {}: the map page at offset {} is damaged; {} blocks of volume {} are suspect",
                     drive_.get_path(), get_offset_bytes(leaf.get_sector()), range.block_count,
-                    to_integer(segment.layer_id));
+                    to_integer(segment.namespace_id));
       on_damage_(range);
     }
     const HashedEntry suspect{

@@ -5,7 +5,7 @@
 #include "base/simulation_hooks.h"
 #include "protocol/versioned_range.h"
 #include "target/data/opcode_table.h"
-#include "target/recovery/version_layers.h"
+#include "target/recovery/version_namespaces.h"
 #include "target/replica.h"
 #include "target/target_drive.h"
 
@@ -76,18 +76,19 @@ Status admit_agent(ShardContext& shard, const DataPeer& peer, const RequestHeade
   return make_error(ErrorCode::kNotFound, "volume {} has been deleted", to_integer(segment.get_volume_id()));
 }
 
-// Only the agents that may access the same blocks of the volume use its version layers (R12).
-Status admit_version_layer_request(ShardContext& shard, const DataPeer& peer, RequestHeader header,
-                                   const Replica* replica) {
+// Only the agents that may access the same blocks of the volume use its version namespaces (R12).
+Status admit_version_namespace_request(ShardContext& shard, const DataPeer& peer, RequestHeader header,
+                                       const Replica* replica) {
   const bool is_read = header.opcode == Opcode::kRead && header.read_mode <= ReadMode::kMetadata;
-  const bool is_write =
-      header.opcode == Opcode::kRepairWrite && get_version_layer(header.range.segment.layer_id).is_stored();
+  const bool is_write = header.opcode == Opcode::kRepairWrite &&
+                        get_version_namespace(header.range.segment.namespace_id).is_stored();
   if (peer.identity.role != Role::kTarget || header.attachment_id != AttachmentId{} ||
       !(is_read || is_write)) {
-    return make_error(ErrorCode::kPermissionDenied, "{} may not send opcode {} to layer {:#x}",
-                      peer.principal, to_integer(header.opcode), to_integer(header.range.segment.layer_id));
+    return make_error(ErrorCode::kPermissionDenied, "{} may not send opcode {} to namespace {:#x}",
+                      peer.principal, to_integer(header.opcode),
+                      to_integer(header.range.segment.namespace_id));
   }
-  header.range = to_first_layer(header.range);
+  header.range = to_volume_namespace(header.range);
   return admit_request(shard, peer, header, replica);
 }
 
@@ -146,8 +147,8 @@ Status admit_attachment(ShardContext& shard, const DataPeer& peer, const Request
 
 Status admit_request(ShardContext& shard, const DataPeer& peer, const RequestHeader& header,
                      const Replica* replica) {
-  if (is_version_layer(header.range.segment.layer_id)) [[unlikely]]
-    return admit_version_layer_request(shard, peer, header, replica);
+  if (is_version_namespace(header.range.segment.namespace_id)) [[unlikely]]
+    return admit_version_namespace_request(shard, peer, header, replica);
   TWINBLOCK_RETURN_IF_ERROR(check_epoch(header, replica));
   TWINBLOCK_RETURN_IF_ERROR(header.attachment_id == AttachmentId{}
                                 ? admit_agent(shard, peer, header, *replica)

@@ -23,9 +23,9 @@ void execute_settle(AdmittedRequest& request, RequestPayload payload);
 void execute_reserve_space(AdmittedRequest& request, RequestPayload payload);
 void execute_release_space(AdmittedRequest& request, RequestPayload payload);
 
-// version_layer_requests.cpp
+// version_namespace_requests.cpp
 void execute_repair_write(AdmittedRequest& request, RequestPayload payload);
-void execute_version_layer_request(AdmittedRequest& request, RequestPayload payload);
+void execute_version_namespace_request(AdmittedRequest& request, RequestPayload payload);
 
 // block_lock_requests.cpp
 void execute_lock(AdmittedRequest& request, RequestPayload payload);

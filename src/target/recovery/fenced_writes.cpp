@@ -7,7 +7,7 @@
 #include "protocol/versioned_range.h"
 #include "store/run_scanner.h"
 #include "target/recovery/preserved_versions.h"
-#include "target/recovery/version_layers.h"
+#include "target/recovery/version_namespaces.h"
 
 namespace twinblock {
 namespace {
@@ -76,7 +76,7 @@ void UnlistedVersions::add_to_report(VolumeId volume_id, Epoch epoch, pb::Receiv
   if (epoch != epoch_) return;
   const auto entry = versions_.find(volume_id);
   const VolumeVersions versions = entry == versions_.end() ? VolumeVersions() : entry->second;
-  const BlockRange volume{.segment = {.layer_id = get_first_layer_id(volume_id)}};
+  const BlockRange volume{.segment = {.namespace_id = get_volume_namespace_id(volume_id)}};
   *report.mutable_highest_unlisted_version() = make_versioned_range(volume, versions.bound);
   for (const Version& version : versions.higher_versions)
     *report.mutable_versions()->add_unlisted_versions() = make_versioned_range(volume, version);
@@ -127,7 +127,7 @@ Task<Status> roll_back_fenced_writes(ReplicaContext& context, const SupersededWr
     while (co_await scanner.read_next()) {
       for (const BlockRun& run : scanner.get_runs()) {
         const BlockRange block = get_run_range(range.segment, run);
-        if (run.has_data() && !is_version_layer(range.segment.layer_id) &&
+        if (run.has_data() && !is_version_namespace(range.segment.namespace_id) &&
             has_missed_mirrors(context, range.segment, run) &&
             !superseded_writes.may_hide_write(block, epoch))
           blocks.push_back(block);

@@ -3,7 +3,7 @@
 #include "protocol/lost_range_list.h"
 #include "store/retaining_mark.h"
 #include "store/run_scanner.h"
-#include "target/recovery/version_layers.h"
+#include "target/recovery/version_namespaces.h"
 
 namespace twinblock {
 namespace {
@@ -14,7 +14,7 @@ constexpr int kPauseFactor = 20;  // Of the duration of a scan.
 
 std::map<SegmentId, uint64_t> LostBlockCounter::list_hints() const {
   std::map<SegmentId, uint64_t> hints = store_.list_loss_hints();
-  std::erase_if(hints, [](const auto& hint) { return is_version_layer(hint.first.layer_id); });
+  std::erase_if(hints, [](const auto& hint) { return is_version_namespace(hint.first.namespace_id); });
   return hints;
 }
 

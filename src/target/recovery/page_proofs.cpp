@@ -19,7 +19,7 @@ constexpr int kMaxProofCount = 128;
 std::string make_page_proof_key(const KeptPage& page) {
   const SegmentId& segment = page.range.segment;
   return fmt::format("{}{}/{}/{}/{}", kPageProofKeyPrefix, to_integer(segment.group_id),
-                     to_integer(segment.layer_id), segment.index, page.tag);
+                     to_integer(segment.namespace_id), segment.index, page.tag);
 }
 
 // R5: whether the source has received every acknowledged write.

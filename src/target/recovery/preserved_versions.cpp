@@ -15,18 +15,18 @@ constexpr Duration kMinScanPause = 1s;
 constexpr int kScanPauseFactor = 50;  // Of the duration of a scan.
 constexpr Duration kMaxCountedScanTime = 2s;
 
-// By destination layer and source column. In this order, the used ranks never have a gap.
-using TransferPlan = std::map<std::pair<VersionLayer, size_t>, RunList>;
+// By destination namespace and source column. In this order, the used ranks never have a gap.
+using TransferPlan = std::map<std::pair<VersionNamespace, size_t>, RunList>;
 
 // Beyond kVersionRankCount versions of one kind, a block's lowest are omitted.
 void plan_row(const VersionTable& table, const VersionTable::Row& row, int destination_index,
               TransferPlan& plan) {
-  std::map<VersionLayer, BlockRun> slots;
+  std::map<VersionNamespace, BlockRun> slots;
   for (size_t index = 0; index < row.runs.size(); ++index) {
     const VersionTable::Column& column = table.get_columns()[index];
-    if (column.holder_index == destination_index && column.layer.is_stored() &&
+    if (column.holder_index == destination_index && column.version_namespace.is_stored() &&
         row.runs[index].version != Version{})
-      slots[column.layer] = row.runs[index];
+      slots[column.version_namespace] = row.runs[index];
   }
   for (const VersionTable::Candidate& candidate : table.list_candidates(row)) {
     const VersionKind kind = candidate.is_dropped ? VersionKind::kDropped : VersionKind::kPreserved;
@@ -79,7 +79,8 @@ bool is_overwritten(const pb::Replica& replica, const BlockRun& run) {
          (is_in_sync(replica) || get_creation_epoch(run.version) >= Epoch{replica.join_epoch()});
 }
 
-// Handles a prefix of `range`, which is in a stored layer, and removes it. Returns whether a version remains.
+// Handles a prefix of `range`, which is in a stored namespace, and removes it. Returns whether a version
+// remains.
 Task<Result<bool>> maintain_window(ReplicaContext& context, BlockRange& range) {
   BlockRange window = range;
   RunBuffer slots;
@@ -96,7 +97,7 @@ Task<Result<bool>> maintain_window(ReplicaContext& context, BlockRange& range) {
             slots.runs.back().get_end_block() - first_slot->first_block};
   RunBuffer content;
   TWINBLOCK_CO_RETURN_IF_ERROR(
-      co_await context.store.read(to_first_layer(window), ReadMode::kMetadata, content));
+      co_await context.store.read(to_volume_namespace(window), ReadMode::kMetadata, content));
   window.block_count = content.covered_block_count;
   RunCursor slot_cursor(to_span(slots.runs));
   RunCursor content_cursor(to_span(content.runs));
@@ -125,13 +126,13 @@ Task<Result<bool>> maintain_window(ReplicaContext& context, BlockRange& range) {
   }
   // The next scan repeats it after a failure.
   std::ignore = co_await preserve_versions(make_version_holders(context, window.segment.get_volume_id()),
-                                           context.replica_index, to_first_layer(window).segment,
+                                           context.replica_index, to_volume_namespace(window).segment,
                                            to_span(marks_of_damaged_slots));
   co_return has_version;
 }
 
-// Returns whether the replica has a stored layer.
-Task<bool> scan_stored_layers(ReplicaContext& context) {
+// Returns whether the replica has a stored namespace.
+Task<bool> scan_stored_namespaces(ReplicaContext& context) {
   std::map<VolumeId, bool> has_version_by_volume;
   for (const SegmentId& segment : list_version_segments(context.store, context.get_group_id())) {
     if (context.is_deleted(segment)) continue;
@@ -142,11 +143,11 @@ Task<bool> scan_stored_layers(ReplicaContext& context) {
       co_await yield_at_low_priority(context.agent.environment, RecoveryThrottle::kMaxDeferral);
     }
   }
-  // Without a syncing replica, nothing else has written to these layers during the scan.
+  // Without a syncing replica, nothing else has written to these namespaces during the scan.
   const bool may_delete = std::ranges::all_of(context.group.replicas(), is_in_sync);
   for (const auto& [volume_id, has_version] : has_version_by_volume) {
     if (may_delete && !has_version)
-      std::ignore = co_await delete_version_layers(context.store, context.get_group_id(), volume_id);
+      std::ignore = co_await delete_version_namespaces(context.store, context.get_group_id(), volume_id);
   }
   co_return !has_version_by_volume.empty();
 }
@@ -164,8 +165,9 @@ Task<Status> preserve_versions(std::vector<VersionHolder> holders, int destinati
     for (const VersionTable::Row& row : table.get_rows()) plan_row(table, row, destination_index, plan);
     for (const auto& [route, planned_runs] : plan) {
       mark_coverage("lost_block_version_preserved");
-      const auto write_runs = [&, layer = route.first](BlockRange range, RunBuffer content) {
-        return holders[destination_index].write_layer(to_version_layer(range, layer), std::move(content));
+      const auto write_runs = [&, version_namespace = route.first](BlockRange range, RunBuffer content) {
+        return holders[destination_index].write_namespace(to_version_namespace(range, version_namespace),
+                                                          std::move(content));
       };
       TWINBLOCK_CO_RETURN_IF_ERROR(
           co_await table.transfer_runs(route.second, to_span(planned_runs), write_runs));
@@ -180,7 +182,7 @@ Task<Status> preserve_versions(std::vector<VersionHolder> holders, int destinati
 Task<Status> exchange_preserved_versions(ReplicaContext& context) {
   if (!context.preserves_versions()) co_return Status();
   for (const auto& [segment, change_count] : context.store.list_loss_hints()) {
-    if (segment.group_id != context.get_group_id() || is_version_layer(segment.layer_id)) continue;
+    if (segment.group_id != context.get_group_id() || is_version_namespace(segment.namespace_id)) continue;
     RunScanner scanner(context.store, {segment, 0, kMaxSegmentBlockCount}, ReadMode::kMetadata);
     while (co_await scanner.read_next() && !context.is_deleted(segment)) {
       TWINBLOCK_CO_RETURN_IF_ERROR(co_await exchange_window(context, segment, scanner.get_runs()));
@@ -197,7 +199,7 @@ Task<> maintain_preserved_versions(ReplicaContext& context) {
   for (Duration scan_time{};;) {
     co_await sleep_for(environment, kMinScanPause + kScanPauseFactor * scan_time);
     const TimePoint start_time = environment.get_time();
-    if (!co_await scan_stored_layers(context) && is_in_sync(context.get_own_replica())) co_return;
+    if (!co_await scan_stored_namespaces(context) && is_in_sync(context.get_own_replica())) co_return;
     scan_time = std::min<Duration>(environment.get_time() - start_time, kMaxCountedScanTime);
   }
 }

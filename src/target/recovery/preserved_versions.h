@@ -1,7 +1,7 @@
 // A lost mark destroys no data (R12). Before a replica stores one, it copies the intact versions of the block
-// to its stored version layers: those of all sources in a salvage, and otherwise its own. A syncing replica
-// exchanges them with the in_sync ones before its copy completes, so every complete replica has them all.
-// They are freed once an overwrite of the block is settled.
+// to its stored version namespaces: those of all sources in a salvage, and otherwise its own. A syncing
+// replica exchanges them with the in_sync ones before its copy completes, so every complete replica has them
+// all. They are freed once an overwrite of the block is settled.
 #pragma once
 
 #include "target/recovery/version_table.h"

@@ -20,7 +20,7 @@ std::optional<pb::RepairDelegation> RepairDelegates::add_delegate(pb::RepairDele
   expiry_times_[{volume_id, delegation.principal()}] = now + kDelegationLifetime;
   additions_.notify_all();
   for (const BlockRange& range :
-       context_.store.list_unsettled({context_.get_group_id(), get_first_layer_id(volume_id),
+       context_.store.list_unsettled({context_.get_group_id(), get_volume_namespace_id(volume_id),
                                       now - kMinDelegatedWriteAge, kMaxDelegatedRangeCount})) {
     pb::VersionedRange& entry = *delegation.add_ranges();
     entry.set_segment_index(range.segment.index);

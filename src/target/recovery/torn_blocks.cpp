@@ -10,7 +10,7 @@
 #include "protocol/group_record.h"
 #include "target/recovery/block_states.h"
 #include "target/recovery/run_cursor.h"
-#include "target/recovery/version_layers.h"
+#include "target/recovery/version_namespaces.h"
 
 namespace twinblock {
 namespace {
@@ -54,7 +54,7 @@ Task<Result<bool>> restore_torn_data(ReplicaContext& context, TornBlock torn) {
 // Returns whether the block has left the list.
 Task<Result<bool>> resolve_torn_block(ReplicaContext& context, TornBlock torn) {
   // R12: no lost mark has followed this write, so its source still has the version.
-  if (is_version_layer(torn.segment.layer_id)) {
+  if (is_version_namespace(torn.segment.namespace_id)) {
     TWINBLOCK_CO_RETURN_IF_ERROR(co_await context.store.roll_back_torn_block(torn, torn.run.version));
     co_return true;
   }

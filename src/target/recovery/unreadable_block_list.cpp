@@ -15,7 +15,7 @@ constexpr uint32_t kMaxReportedUnreadableBlockCount = 16;
 
 uint64_t hash_block(const BlockRange& block, Version version) {
   uint64_t hash = 0;
-  for (const uint64_t value : {to_integer(block.segment.layer_id), uint64_t{block.segment.index},
+  for (const uint64_t value : {to_integer(block.segment.namespace_id), uint64_t{block.segment.index},
                                uint64_t{block.first_block}, version.major, version.minor})
     hash = Random(hash + value)();
   return hash;

@@ -15,19 +15,19 @@ BlockRange get_covering_range(const SegmentId& segment, RunSpan runs) {
   return {segment, runs.front().first_block, runs.back().get_end_block() - runs.front().first_block};
 }
 
-Task<Result<RunBuffer>> read_remote_layer(ReplicaContext& context, int index, BlockRange range,
-                                          ReadMode mode) {
+Task<Result<RunBuffer>> read_remote_namespace(ReplicaContext& context, int index, BlockRange range,
+                                              ReadMode mode) {
   if (!context.group.replicas(index).has_version_layers()) {
-    if (get_version_layer(range.segment.layer_id).kind != VersionKind::kCurrent)
+    if (get_version_namespace(range.segment.namespace_id).kind != VersionKind::kCurrent)
       co_return RunBuffer{.covered_block_count = range.block_count};
-    range = to_first_layer(range);
+    range = to_volume_namespace(range);
   }
   Result<RunBuffer> content = co_await context.read_source(index, range, mode);
   if (content.is_ok()) co_await context.pace_copy(get_request_price(content->data.size()));
   co_return content;
 }
 
-Task<Status> write_remote_layer(ReplicaContext& context, int index, BlockRange range, RunBuffer content) {
+Task<Status> write_remote_namespace(ReplicaContext& context, int index, BlockRange range, RunBuffer content) {
   co_return co_await context.agent.copy_client->write_replica(
       index, range, context.get_epoch(), to_span(content.runs), content.data, context.get_deadline());
 }
@@ -63,9 +63,9 @@ bool was_complete(const pb::GroupRecord& group, const pb::Replica& replica) {
 }  // namespace
 
 VersionHolder make_local_holder(ReplicaContext& context, std::function<Status()> check_access) {
-  return {.read_layer = std::bind_front(read_version_layer, std::ref(context.store)),
-          .write_layer = std::bind_front(write_version_layer, std::ref(context.store),
-                                         std::ref(context.scheduler), std::move(check_access)),
+  return {.read_namespace = std::bind_front(read_version_namespace, std::ref(context.store)),
+          .write_namespace = std::bind_front(write_version_namespace, std::ref(context.store),
+                                             std::ref(context.scheduler), std::move(check_access)),
           .was_complete = was_complete(context.group, context.get_own_replica())};
 }
 
@@ -79,9 +79,10 @@ std::vector<VersionHolder> make_version_holders(ReplicaContext& context, VolumeI
     holders.push_back(
         index == context.replica_index
             ? make_local_holder(context, check_volume)
-            : VersionHolder{.read_layer = std::bind_front(read_remote_layer, std::ref(context), index),
-                            .write_layer = std::bind_front(write_remote_layer, std::ref(context), index),
-                            .was_complete = was_complete(context.group, context.group.replicas(index))});
+            : VersionHolder{
+                  .read_namespace = std::bind_front(read_remote_namespace, std::ref(context), index),
+                  .write_namespace = std::bind_front(write_remote_namespace, std::ref(context), index),
+                  .was_complete = was_complete(context.group, context.group.replicas(index))});
   }
   return holders;
 }
@@ -90,8 +91,8 @@ Task<Status> VersionTable::load_columns(int holder_index, VersionKind kind, Bloc
   const bool has_ranks = kind != VersionKind::kCurrent && kind != VersionKind::kLostPage;
   const uint8_t rank_count = has_ranks ? kVersionRankCount : 1;
   for (uint8_t rank = 0; rank < rank_count; ++rank) {
-    auto content = co_await holders_[holder_index].read_layer(to_version_layer(window, {kind, rank}),
-                                                              ReadMode::kMetadata);
+    auto content = co_await holders_[holder_index].read_namespace(to_version_namespace(window, {kind, rank}),
+                                                                  ReadMode::kMetadata);
     if (!content.is_ok()) co_return content.get_status();
     window.block_count = content->covered_block_count;
     if (content->runs.empty() && kind != VersionKind::kCurrent) break;
@@ -136,18 +137,20 @@ std::vector<VersionTable::Candidate> VersionTable::list_candidates(const Row& ro
   enum class Evidence : uint8_t { kDroppedOnHolder, kNotDropped, kStoredAsDropped };
   std::map<Version, std::pair<Evidence, size_t>, std::greater<>> versions;
   for (size_t index = 0; index < columns_.size(); ++index) {
-    const auto& [holder_index, layer, runs] = columns_[index];
+    const auto& [holder_index, version_namespace, runs] = columns_[index];
     const VersionHolder& holder = holders_[holder_index];
     const BlockRun& run = row.runs[index];
-    const Version version =
-        layer.kind == VersionKind::kCurrent ? std::max(run.version, kUnwrittenVersion) : run.version;
+    const Version version = version_namespace.kind == VersionKind::kCurrent
+                                ? std::max(run.version, kUnwrittenVersion)
+                                : run.version;
     if (!is_intact(run) || version == Version{} ||
-        (version == kUnwrittenVersion && !layer.is_stored() && !holder.was_complete))
+        (version == kUnwrittenVersion && !version_namespace.is_stored() && !holder.was_complete))
       continue;
-    const bool is_dropped = !layer.is_stored() && holder.is_dropped && holder.is_dropped(segment_, run);
-    const Evidence evidence = layer.kind == VersionKind::kDropped ? Evidence::kStoredAsDropped
-                              : is_dropped                        ? Evidence::kDroppedOnHolder
-                                                                  : Evidence::kNotDropped;
+    const bool is_dropped =
+        !version_namespace.is_stored() && holder.is_dropped && holder.is_dropped(segment_, run);
+    const Evidence evidence = version_namespace.kind == VersionKind::kDropped ? Evidence::kStoredAsDropped
+                              : is_dropped                                    ? Evidence::kDroppedOnHolder
+                                                                              : Evidence::kNotDropped;
     Evidence& strongest = versions.try_emplace(version, evidence, index).first->second.first;
     strongest = std::max(strongest, evidence);
   }
@@ -163,8 +166,8 @@ std::vector<VersionTable::Candidate> VersionTable::list_candidates(const Row& ro
 Task<Status> VersionTable::transfer_runs(size_t column_index, RunSpan runs, RunWriter write_runs) const {
   const Column& column = columns_[column_index];
   while (!runs.empty()) {
-    const auto content = co_await holders_[column.holder_index].read_layer(
-        to_version_layer(get_covering_range(segment_, runs), column.layer), ReadMode::kData);
+    const auto content = co_await holders_[column.holder_index].read_namespace(
+        to_version_namespace(get_covering_range(segment_, runs), column.version_namespace), ReadMode::kData);
     if (!content.is_ok()) co_return content.get_status();
     RunBuffer batch;
     TWINBLOCK_CO_RETURN_IF_ERROR(append_read_runs(runs, *content, batch));

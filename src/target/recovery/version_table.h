@@ -1,18 +1,18 @@
-// The versions that some replicas have of a window of blocks, in all their version layers (R12).
+// The versions that some replicas have of a window of blocks, in all their version namespaces (R12).
 #pragma once
 
-#include "target/recovery/version_layers.h"
+#include "target/recovery/version_namespaces.h"
 
 namespace twinblock {
 
 using RunWriter = std::function<Task<Status>(BlockRange, RunBuffer)>;
 
-// Access to the version layers of one replica.
+// Access to the version namespaces of one replica.
 struct VersionHolder {
-  std::function<Task<Result<RunBuffer>>(BlockRange, ReadMode)> read_layer;
-  RunWriter write_layer;
+  std::function<Task<Result<RunBuffer>>(BlockRange, ReadMode)> read_namespace;
+  RunWriter write_namespace;
   bool was_complete = false;  // Otherwise a block that it has never written says nothing.
-  // Whether a fence is known to have dropped a run that it has outside its stored layers. May be empty.
+  // Whether a fence is known to have dropped a run that it has outside its stored namespaces. May be empty.
   std::function<bool(const SegmentId&, const BlockRun&)> is_dropped{};
 };
 
@@ -23,10 +23,10 @@ std::vector<VersionHolder> make_version_holders(ReplicaContext& context, VolumeI
 
 class VersionTable {
  public:
-  // One layer of one holder.
+  // One namespace of one holder.
   struct Column {
     int holder_index = 0;
-    VersionLayer layer;
+    VersionNamespace version_namespace;
     RunList runs;
   };
   // Consecutive blocks that have one state in each column.
@@ -49,8 +49,8 @@ class VersionTable {
   const std::vector<Row>& get_rows() const { return rows_; }
   // The distinct intact versions, highest first.
   std::vector<Candidate> list_candidates(const Row& row) const;
-  // Passes `runs` of a column to `write_runs` with their data, in batches with a range of the first layer.
-  // Fails with kRetry if one has changed or is damaged.
+  // Passes `runs` of a column to `write_runs` with their data, in batches with a range of the volume's
+  // namespace. Fails with kRetry if one has changed or is damaged.
   Task<Status> transfer_runs(size_t column_index, RunSpan runs, RunWriter write_runs) const;
 
  private:

@@ -14,7 +14,7 @@ class DriveScheduler {
       : queue_(environment),
         throttle_(environment, max_recovery_mib_per_second),
         transfer_slots_(environment, kMaxTransferCount),
-        version_layer_lock_(environment, 1) {}
+        version_namespace_lock_(environment, 1) {}
 
   FairQueue& get_queue() { return queue_; }
   RecoveryThrottle& get_throttle() { return throttle_; }
@@ -22,7 +22,7 @@ class DriveScheduler {
   // Bounds the copy data in flight to the drive.
   Task<Semaphore::Permit> acquire_transfer_slot() { return transfer_slots_.acquire(); }
   // Held from the check of a slot until its write (R12).
-  Semaphore& get_version_layer_lock() { return version_layer_lock_; }
+  Semaphore& get_version_namespace_lock() { return version_namespace_lock_; }
 
  private:
   static constexpr uint64_t kMaxTransferCount = 8;
@@ -30,7 +30,7 @@ class DriveScheduler {
   FairQueue queue_;
   RecoveryThrottle throttle_;
   Semaphore transfer_slots_;
-  Semaphore version_layer_lock_;
+  Semaphore version_namespace_lock_;
 };
 
 }  // namespace twinblock

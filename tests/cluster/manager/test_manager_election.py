@@ -38,7 +38,7 @@ def test_standby_takes_the_election_from_a_release_that_refuses_the_metadata(sta
     cluster.create_volume("before")
     cluster.kill(*cluster.list_process_ids("manager"))
     outdated_manager = spawn_manager(cluster, "manager-1", PREVIOUS_TWINBLOCK)
-    wait_until(lambda: "format version 4" in outdated_manager.stderr_path.read_text(), "the failed term")
+    wait_until(lambda: "format version 5" in outdated_manager.stderr_path.read_text(), "the failed term")
     spawn_manager(cluster, "manager-2")
     cluster.create_volume("after", cluster=cluster.directory / "client.toml")
 

@@ -112,7 +112,7 @@ def test_targets_refuse_the_previous_manager_on_a_backup_from_before_the_upgrade
     for target_id in ("target-1", "target-2"):
         target = spawn_process(cluster, TWINBLOCK, target_id)
         wait_for_log_text(
-            target, f"feature level 4, which the manager's release {release_directory.parents[1].name} lacks"
+            target, f"feature level 5, which the manager's release {release_directory.parents[1].name} lacks"
         )
         target.kill()
     outdated_manager.kill()

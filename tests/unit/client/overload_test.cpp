@@ -84,7 +84,7 @@ class OverloadTest : public ClientTest, public testing::WithParamInterface<uint6
       RunList runs;
       for (uint32_t block = first_block; block < first_block + kBlockCount; ++block)
         runs.push_back({block, 1, {1, index}, checksum});
-      const SegmentId segment{GroupId{1}, 0, LayerId{1 + index % kVolumeCount}};
+      const SegmentId segment{GroupId{1}, 0, NamespaceId{1 + index % kVolumeCount}};
       if (!(co_await store.write(segment, to_span(runs), data, WriteClass::kForeground)).is_ok()) co_return;
       completed_bytes += data.size();
     }

@@ -12,11 +12,11 @@ class FeatureUpgradeTest : public QuorumTest {
   // Stops all processes, and rewrites the metadata as the release with `level` leaves it.
   void stop_at_level(FeatureLevel level) {
     start_with_one_group(3, 2);
-    EXPECT_EQ(get_status().feature_level(), 4);
+    EXPECT_EQ(get_status().feature_level(), 5);
     crash_manager(0);
     crash_manager(1);
     auto cluster = load_record<pb::StoredCluster>("cluster");
-    EXPECT_EQ(cluster.format_version(), 4);
+    EXPECT_EQ(cluster.format_version(), 5);
     cluster.set_format_version(to_integer(level));
     cluster.set_feature_level(to_integer(level));
     for (StubTarget& target : targets) target.crash();
@@ -64,18 +64,18 @@ TEST_P(StoredLevelTest, LevelRisesOnceEveryManagerAndTargetIsKnownToBeNew) {
   EXPECT_EQ(load_record<pb::StoredCluster>("cluster").format_version(), level);
   start_manager_process(1);
   simulation.run_for(10s);
-  EXPECT_EQ(get_status().feature_level(), 4);
-  EXPECT_EQ(load_record<pb::StoredCluster>("cluster").format_version(), 4);
-  EXPECT_EQ(admin_connection->get_feature_level(), FeatureLevel::kLevel4);
+  EXPECT_EQ(get_status().feature_level(), 5);
+  EXPECT_EQ(load_record<pb::StoredCluster>("cluster").format_version(), 5);
+  EXPECT_EQ(admin_connection->get_feature_level(), FeatureLevel::kLevel5);
   EXPECT_EQ(count_voters(), 3);
   EXPECT_THAT(get_status().problems(), IsEmpty());
 }
 
 INSTANTIATE_TEST_SUITE_P(EarlierLevels, StoredLevelTest,
-                         testing::Values(FeatureLevel::kLevel1, FeatureLevel::kLevel2,
-                                         FeatureLevel::kLevel3));
+                         testing::Values(FeatureLevel::kLevel1, FeatureLevel::kLevel2, FeatureLevel::kLevel3,
+                                         FeatureLevel::kLevel4));
 
-TEST_F(FeatureUpgradeTest, TargetOfThePreviousReleaseKeepsLevel2AndIsRefusedAtLevel4) {
+TEST_F(FeatureUpgradeTest, TargetOfThePreviousReleaseKeepsLevel2AndIsRefusedAtLevel5) {
   stop_at_level(FeatureLevel::kLevel2);
   targets[2].runs_previous_release = true;
   for (StubTarget& target : targets) target.start();
@@ -84,9 +84,9 @@ TEST_F(FeatureUpgradeTest, TargetOfThePreviousReleaseKeepsLevel2AndIsRefusedAtLe
   EXPECT_EQ(wait_for_upgrade_problem().action(), "upgrade and start, or remove, target target-3");
   EXPECT_EQ(get_status().shard_count(), 3);
   restart_target(targets[2], false);
-  EXPECT_EQ(get_status().feature_level(), 4);
+  EXPECT_EQ(get_status().feature_level(), 5);
   restart_target(targets[2], true);
-  EXPECT_EQ(get_status().feature_level(), 4);
+  EXPECT_EQ(get_status().feature_level(), 5);
   EXPECT_EQ(get_status().shard_count(), 2);
 }
 

@@ -66,9 +66,9 @@ TEST(VolumeLayoutTest, RejectsSegmentOfAnotherGroupOrVolume) {
   Random random(3);
   const VolumeLayout layout(generate_volume(random, 4));
   const SegmentId segment = layout.locate_blocks(0, 1).segment;
-  EXPECT_FALSE(layout.find_segment({GroupId{99}, segment.index, segment.layer_id}));
-  EXPECT_FALSE(layout.find_segment({segment.group_id, segment.index, LayerId{8}}));
-  EXPECT_FALSE(layout.find_segment({segment.group_id, 1000, segment.layer_id}));
+  EXPECT_FALSE(layout.find_segment({GroupId{99}, segment.index, segment.namespace_id}));
+  EXPECT_FALSE(layout.find_segment({segment.group_id, segment.index, NamespaceId{8}}));
+  EXPECT_FALSE(layout.find_segment({segment.group_id, 1000, segment.namespace_id}));
 }
 
 TEST(NamesTest, AcceptsOnlySafeNames) {

@@ -32,6 +32,12 @@ constexpr DataExchange kDataExchanges[] = {
      "0000000000000000",
      "030004000e25b34800000000000000000b00000016000000170000000000000018000000000000001900000000000000"
      "1a000000000000001b0000000000000000000000000000000000000000000000"},
+    {4,
+     "040280005a8c905800000000000000000b0000000c0000000d000000000000000e0000000f0000001000000000000000"
+     "110000001200000013000000000000001400000000000000150000001600000000000000000000000000000000000000"
+     "0000000000000000",
+     "040004008a2d147000000000000000000b00000016000000170000000000000018000000000000001900000000000000"
+     "1a000000000000001b0000000000000000000000000000000000000000000000"},
 };
 
 constexpr std::pair<const char*, const char*> kControlMessages[] = {
@@ -55,7 +61,7 @@ TEST(WireFormatTest, ParsesTheRequestOfEachVersion) {
     DataRequest request;
     ASSERT_TRUE(*parse_message(to_bytes(bytes), request));
     EXPECT_EQ(request.size_bytes, bytes.size());
-    const BlockRange range{{GroupId{14}, 15, LayerId{16}}, 17, 18};
+    const BlockRange range{{GroupId{14}, 15, NamespaceId{16}}, 17, 18};
     EXPECT_THAT(request.header,
                 testing::FieldsAre(exchange.version, Opcode::kToken, kRequestAcceptsNextVersion,
                                    ReadMode::kData, testing::_, 0, 0, 11, Epoch{12}, AttachmentId{13}, range,

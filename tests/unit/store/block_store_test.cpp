@@ -119,31 +119,31 @@ TEST_F(BlockStoreTest, SettlesBecomeDurableWithoutAnotherWrite) {
   EXPECT_EQ(store->get_statistics().commit_sequence, commit_sequence);
 }
 
-TEST_F(BlockStoreTest, UsageOfGroupsAndLayersIsTheSumOfTheirSegments) {
-  const auto check_usage = [&](size_t expected_layer_count) {
+TEST_F(BlockStoreTest, UsageOfGroupsAndNamespacesIsTheSumOfTheirSegments) {
+  const auto check_usage = [&](size_t expected_namespace_count) {
     uint64_t group_bytes = 0;
-    for (const LayerUsage& layer : store->list_layers(kSegment.group_id)) {
-      uint64_t layer_bytes = 0;
-      for (const SegmentId& segment : store->list_segments(kSegment.group_id, layer.layer_id))
-        layer_bytes += store->get_used_bytes(segment);
-      EXPECT_EQ(layer.used_bytes, layer_bytes);
-      group_bytes += layer_bytes;
+    for (const NamespaceUsage& usage : store->list_namespaces(kSegment.group_id)) {
+      uint64_t namespace_bytes = 0;
+      for (const SegmentId& segment : store->list_segments(kSegment.group_id, usage.namespace_id))
+        namespace_bytes += store->get_used_bytes(segment);
+      EXPECT_EQ(usage.used_bytes, namespace_bytes);
+      group_bytes += namespace_bytes;
     }
     EXPECT_EQ(store->get_group_used_bytes(kSegment.group_id), group_bytes);
-    EXPECT_EQ(store->list_layers(kSegment.group_id).size(), expected_layer_count);
+    EXPECT_EQ(store->list_namespaces(kSegment.group_id).size(), expected_namespace_count);
   };
   for (const uint32_t index : {0, 7})
-    ASSERT_TRUE(try_write({0, 3, 1, kRunUnsettled}, {kSegment.group_id, index, LayerId{2}}).is_ok());
+    ASSERT_TRUE(try_write({0, 3, 1, kRunUnsettled}, {kSegment.group_id, index, NamespaceId{2}}).is_ok());
   EXPECT_EQ(store->get_group_used_bytes(kSegment.group_id), 6 * kBlockSize);
   write_and_checkpoint();
   check_usage(2);
   write({0, 4, 1000, kRunZero});
   restart();
   check_usage(2);
-  EXPECT_EQ(store->list_unsettled({kSegment.group_id, LayerId{2}}).size(), 2);
-  ASSERT_TRUE(simulation.run_task(store->delete_segments(kSegment.group_id, LayerId{2})).is_ok());
+  EXPECT_EQ(store->list_unsettled({kSegment.group_id, NamespaceId{2}}).size(), 2);
+  ASSERT_TRUE(simulation.run_task(store->delete_segments(kSegment.group_id, NamespaceId{2})).is_ok());
   check_usage(1);
-  EXPECT_TRUE(store->list_unsettled({kSegment.group_id, LayerId{2}}).empty());
+  EXPECT_TRUE(store->list_unsettled({kSegment.group_id, NamespaceId{2}}).empty());
 }
 
 TEST_F(BlockStoreTest, ListsUnsettledWriteThatWaitsForMetadata) {
@@ -298,7 +298,7 @@ TEST(StoreRestart, ReadsZoneSummariesInsteadOfTheDataOfALongTail) {
   for (uint32_t block = 0; block < kMaxSegmentBlockCount;) {
     WriteRequest request;
     for (uint32_t count = 0; count < kMaxRunCount; ++count, block += 2) request.add(block, 1, 1, kRunZero);
-    harness.write(request, {GroupId{2}, 0, LayerId{2}});
+    harness.write(request, {GroupId{2}, 0, NamespaceId{2}});
   }
   harness.simulation.run_for(5s);
   for (uint32_t block = 0; block < kBlockCount; block += 4) harness.write({block, 4, 2});

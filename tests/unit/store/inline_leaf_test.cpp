@@ -13,7 +13,7 @@ TEST_F(InlineLeafTest, DiscardsOfUnwrittenSegmentsTakeLittleSpace) {
   constexpr uint32_t kSegmentCount = 8192;
   for (uint32_t index = 0; index < kSegmentCount; ++index)
     ASSERT_TRUE(
-        try_write({0, kMaxSegmentBlockCount, 5, kRunZero}, {kSegment.group_id, index, kSegment.layer_id})
+        try_write({0, kMaxSegmentBlockCount, 5, kRunZero}, {kSegment.group_id, index, kSegment.namespace_id})
             .is_ok())
         << index;
   simulation.run_for(5s);
@@ -21,7 +21,7 @@ TEST_F(InlineLeafTest, DiscardsOfUnwrittenSegmentsTakeLittleSpace) {
   EXPECT_LT(store->get_statistics().used_bytes, kSegmentCount * 600);
   EXPECT_EQ(write({7, 1, 4}), WriteOutcome::kSuperseded);
   // Each of these needs a page, for which the space budget must account.
-  for (uint32_t index = 0; try_write({7, 1, 6}, {kSegment.group_id, index, kSegment.layer_id}).is_ok();)
+  for (uint32_t index = 0; try_write({7, 1, 6}, {kSegment.group_id, index, kSegment.namespace_id}).is_ok();)
     ++index;
   simulation.run_for(5s);
   EXPECT_TRUE(store->get_statistics().failure.is_ok());

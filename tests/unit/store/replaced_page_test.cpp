@@ -9,7 +9,7 @@ int count_damage_reports(uint32_t overwritten_block_count) {
   StoreHarness harness(16 << 20);
   const auto force_checkpoint = [&](uint64_t version) {
     for (uint32_t block = 0; block < 1024; block += 64)
-      harness.write({block + 64, 64, version}, {GroupId{2}, 0, LayerId{2}});
+      harness.write({block + 64, 64, version}, {GroupId{2}, 0, NamespaceId{2}});
     harness.simulation.run_for(5s);
   };
   harness.write({0, 2, 10});

@@ -35,12 +35,12 @@ Task<Status> write_with_resends(Environment& environment, BlockStore& store, Seg
 Task<> run_operations(Environment& environment, BlockStore& store, Load& load, Random random) {
   for (int count = 0; count < 60; ++count) {
     const uint32_t index = random.draw_below(load.segment_count);
-    const SegmentId segment{GroupId{1}, index, LayerId{1 + index}};
+    const SegmentId segment{GroupId{1}, index, NamespaceId{1 + index}};
     const uint32_t block = random.draw_below(load.block_count);
     const uint64_t choice = random.draw_below(1000);
     Status status;
     if (choice < 2) {
-      status = co_await store.delete_segments(segment.group_id, segment.layer_id);
+      status = co_await store.delete_segments(segment.group_id, segment.namespace_id);
     } else if (choice < 20) {
       status =
           co_await store.put_record(std::to_string(index % 8), std::string(random.draw_below(2000), 'x'));

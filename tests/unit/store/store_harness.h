@@ -11,7 +11,7 @@
 
 namespace twinblock {
 
-constexpr SegmentId kSegment{GroupId{1}, 0, LayerId{1}};
+constexpr SegmentId kSegment{GroupId{1}, 0, NamespaceId{1}};
 
 // RC_PARAMS="seed=N max_success=M" explores further.
 inline void set_default_property_parameters() {
@@ -212,7 +212,7 @@ class StoreHarness {
 
   // Scattered discards make a sparse file of 16 MiB evacuate each zone that has up to four live blocks.
   void evacuate_zones() {
-    constexpr SegmentId kFiller{GroupId{9}, 0, LayerId{9}};
+    constexpr SegmentId kFiller{GroupId{9}, 0, NamespaceId{9}};
     constexpr uint32_t kBlockCount = 3200;
     const double evacuated_bytes = get_metric("evacuated_bytes_total");
     for (uint32_t block = 0; block < kBlockCount; block += 16) write({block, 16, 1}, kFiller);

@@ -6,7 +6,7 @@
 namespace twinblock {
 namespace {
 
-constexpr SegmentId kOtherSegment{kSegment.group_id, 1, kSegment.layer_id};
+constexpr SegmentId kOtherSegment{kSegment.group_id, 1, kSegment.namespace_id};
 
 class TransientFaultTest : public testing::Test, public StoreHarness {
  public:
@@ -281,7 +281,7 @@ TEST_F(FullFileSystemPageTest, CopyFromAMirrorFitsAndFreesNoKeptBlock) {
 }
 
 TEST_F(FullFileSystemPageTest, CopyWithoutAReserveWaitsForSpaceAndFreesNoKeptBlock) {
-  constexpr SegmentId kFiller{GroupId{3}, 0, LayerId{3}};
+  constexpr SegmentId kFiller{GroupId{3}, 0, NamespaceId{3}};
   for (uint32_t block = 0; try_write({block, 1, 10}, kFiller, WriteClass::kRepair).is_ok();) ++block;
   const auto copy_blocks = [&] { return try_write({0, 64, 10}, kSegment, WriteClass::kCatchUp).get_code(); };
   ASSERT_EQ(copy_blocks(), ErrorCode::kNoSpace);

@@ -131,7 +131,7 @@ TEST_F(KnownIssueOfUnknownTails, CommitThatDeletesASegmentIsRestored) {
   const auto delete_group = [](BlockStore& destination) -> Task<> {
     std::ignore = co_await destination.delete_segments(GroupId{2}, std::nullopt);
   };
-  write({0, 1, 1}, {GroupId{2}, 0, LayerId{2}});
+  write({0, 1, 1}, {GroupId{2}, 0, NamespaceId{2}});
   TaskScope tasks(process);
   tasks.spawn(delete_group(*store));
   write_last_record();

@@ -23,7 +23,9 @@ TEST_F(TargetTest, AnswersInTheHighestVersionThatTheClientAccepts) {
                                                                   {2, 0, 2},
                                                                   {2, kRequestAcceptsNextVersion, 3},
                                                                   {3, 0, 3},
-                                                                  {3, kRequestAcceptsNextVersion, 3}}) {
+                                                                  {3, kRequestAcceptsNextVersion, 4},
+                                                                  {4, 0, 4},
+                                                                  {4, kRequestAcceptsNextVersion, 4}}) {
     RawRequest request = make_write(0, {1, commit_sequence + 1}, 'a');
     request.header.protocol_version = exchange.request_version;
     request.header.flags |= exchange.flags;

@@ -1,5 +1,5 @@
 // R12: a lost mark destroys no version, and an operator can accept one.
-#include "target/recovery/version_layers.h"
+#include "target/recovery/version_namespaces.h"
 #include "unit/target/recovery/recovery_fixture.h"
 
 namespace twinblock::test {
@@ -40,7 +40,7 @@ class PreservedVersionsTest : public RecoveryTest {
     std::string fills;
     for (uint8_t rank = 0; rank < kVersionRankCount; ++rank) {
       RawRequest request = make_request(Opcode::kRead, AttachmentId{}, block);
-      request.header.range = to_version_layer(request.header.range, {kind, rank});
+      request.header.range = to_version_namespace(request.header.range, {kind, rank});
       const RawReply reply = call(target_index, request);
       EXPECT_EQ(reply.header.code, ErrorCode::kOk);
       fills += reply.data.substr(0, 1);
@@ -78,7 +78,7 @@ TEST_F(PreservedVersionsTest, VersionsUnderAnUnsettledDiscardAreListedAsRanges) 
   write({0, 1}, make_write(5000, take_version(), 'a'));
   write({0}, make_write(0, take_version(), 0, kBlockCount), false);
   RawRequest request = make_request(Opcode::kRead, AttachmentId{}, 0, kBlockCount);
-  request.header.range = to_version_layer(request.header.range, {VersionKind::kReplaced, 1});
+  request.header.range = to_version_namespace(request.header.range, {VersionKind::kReplaced, 1});
   const RawReply reply = call(0, request);
   EXPECT_EQ(reply.header.covered_block_count, kBlockCount);
   EXPECT_EQ(reply.runs.size(), 3);
@@ -367,7 +367,7 @@ TEST_F(PreservedVersionsTest, ContentBeforeADamagedWriteIsAcceptedOnceItsWriterH
 
 TEST_F(PreservedVersionsTest, AttachmentCannotAccessThem) {
   for (RawRequest request : {make_request(Opcode::kRead, kWriter), make_write(0, take_version(), 'x')}) {
-    request.header.range = to_version_layer(request.header.range, {VersionKind::kPreserved});
+    request.header.range = to_version_namespace(request.header.range, {VersionKind::kPreserved});
     EXPECT_EQ(call(0, request).header.code, ErrorCode::kPermissionDenied);
   }
 }

@@ -9,7 +9,7 @@ namespace {
 TEST(UnreadableBlockListTest, FullListTakesOnlyTheFirstBlockOfAnotherVolume) {
   UnreadableBlockList list([] {});
   const auto insert_block = [&](uint64_t volume_id, uint32_t block) {
-    return list.insert({.layer_id = get_first_layer_id(VolumeId{volume_id})},
+    return list.insert({.namespace_id = get_volume_namespace_id(VolumeId{volume_id})},
                        {.first_block = block, .block_count = 1, .flags = kRunDamaged});
   };
   uint32_t block_count = 0;

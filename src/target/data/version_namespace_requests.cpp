@@ -18,19 +18,19 @@ Task<Status> store_repaired_marks(Replica& replica, RequestHeader header,
       .get_status();
 }
 
-Task<> run_version_layer_request(AdmittedRequest request, RunBuffer payload) {
+Task<> run_version_namespace_request(AdmittedRequest request, RunBuffer payload) {
   const RequestHeader& header = request.get_header();
   const auto reservation = request.reserve_memory(size_t{kMaxDataBlockCount} * kBlockSize);
   TargetDrive& drive = request.get_replica().get_drive();
   Result<RunBuffer> content = RunBuffer();
   Status status;
   if (header.opcode == Opcode::kRead) {
-    content = co_await read_version_layer(drive.get_store(), header.range, header.read_mode);
+    content = co_await read_version_namespace(drive.get_store(), header.range, header.read_mode);
     status = content.get_status();
   } else {
     const auto check_access = [&] { return request.check_admission(); };
-    status = co_await write_version_layer(drive.get_store(), drive.get_scheduler(), check_access,
-                                          header.range, std::move(payload));
+    status = co_await write_version_namespace(drive.get_store(), drive.get_scheduler(), check_access,
+                                              header.range, std::move(payload));
   }
   status = request.check_store_result(status);
   if (!status.is_ok()) co_return request.send_error(status);
@@ -57,9 +57,9 @@ Task<> run_preserving_write(AdmittedRequest request, RunList runs, Buffer data) 
 
 }  // namespace
 
-void execute_version_layer_request(AdmittedRequest& request, RequestPayload payload) {
+void execute_version_namespace_request(AdmittedRequest& request, RequestPayload payload) {
   request.get_connection().spawn_task(
-      run_version_layer_request(request, {payload.runs, Buffer(payload.data)}));
+      run_version_namespace_request(request, {payload.runs, Buffer(payload.data)}));
 }
 
 void execute_repair_write(AdmittedRequest& request, RequestPayload payload) {

@@ -1,4 +1,4 @@
-#include "target/recovery/version_layers.h"
+#include "target/recovery/version_namespaces.h"
 
 #include <algorithm>
 #include <ranges>
@@ -91,44 +91,49 @@ Task<Status> read_torn_versions(BlockStore& store, BlockRange range, uint8_t ran
 
 }  // namespace
 
-VersionLayer get_version_layer(LayerId layer_id) {
-  const uint64_t number = to_integer(layer_id) >> kVolumeIdBitCount;
+VersionNamespace get_version_namespace(NamespaceId namespace_id) {
+  const uint64_t number = to_integer(namespace_id) >> kVolumeIdBitCount;
   return {static_cast<VersionKind>(number / kVersionRankCount),
           static_cast<uint8_t>(number % kVersionRankCount)};
 }
 
-BlockRange to_version_layer(BlockRange range, VersionLayer layer) {
-  TWINBLOCK_CHECK(layer.rank < kVersionRankCount);
-  const uint64_t number = uint64_t{to_integer(layer.kind)} * kVersionRankCount + layer.rank;
-  range.segment.layer_id = LayerId{number << kVolumeIdBitCount | to_integer(range.segment.get_volume_id())};
+BlockRange to_version_namespace(BlockRange range, VersionNamespace version_namespace) {
+  TWINBLOCK_CHECK(version_namespace.rank < kVersionRankCount);
+  const uint64_t number =
+      uint64_t{to_integer(version_namespace.kind)} * kVersionRankCount + version_namespace.rank;
+  range.segment.namespace_id =
+      NamespaceId{number << kVolumeIdBitCount | to_integer(range.segment.get_volume_id())};
   return range;
 }
 
-BlockRange to_first_layer(BlockRange range) {
-  range.segment.layer_id = get_first_layer_id(range.segment.get_volume_id());
+BlockRange to_volume_namespace(BlockRange range) {
+  range.segment.namespace_id = get_volume_namespace_id(range.segment.get_volume_id());
   return range;
 }
 
-Task<Result<RunBuffer>> read_version_layer(BlockStore& store, BlockRange range, ReadMode mode) {
-  const VersionLayer layer = get_version_layer(range.segment.layer_id);
+Task<Result<RunBuffer>> read_version_namespace(BlockStore& store, BlockRange range, ReadMode mode) {
+  const VersionNamespace version_namespace = get_version_namespace(range.segment.namespace_id);
   RunBuffer result;
   Task<Status> read =
-      layer.kind == VersionKind::kCurrent ? read_current_content(store, to_first_layer(range), mode, result)
-      : layer.kind == VersionKind::kReplaced
-          ? read_replaced_versions(store, to_first_layer(range), layer.rank, result)
-      : layer.kind == VersionKind::kTorn
-          ? read_torn_versions(store, to_first_layer(range), layer.rank, result)
-      : layer.kind == VersionKind::kLostPage ? read_lost_page_content(store, to_first_layer(range), result)
-                                             : store.read(range, mode, result);
+      version_namespace.kind == VersionKind::kCurrent
+          ? read_current_content(store, to_volume_namespace(range), mode, result)
+      : version_namespace.kind == VersionKind::kReplaced
+          ? read_replaced_versions(store, to_volume_namespace(range), version_namespace.rank, result)
+      : version_namespace.kind == VersionKind::kTorn
+          ? read_torn_versions(store, to_volume_namespace(range), version_namespace.rank, result)
+      : version_namespace.kind == VersionKind::kLostPage
+          ? read_lost_page_content(store, to_volume_namespace(range), result)
+          : store.read(range, mode, result);
   TWINBLOCK_CO_RETURN_IF_ERROR(co_await read);
   if (mode != ReadMode::kData) result.data = {};
   co_return result;
 }
 
-Task<Status> write_version_layer(BlockStore& store, DriveScheduler& scheduler,
-                                 std::function<Status()> check_access, BlockRange range, RunBuffer content) {
-  TWINBLOCK_CHECK(get_version_layer(range.segment.layer_id).is_stored());
-  const Semaphore::Permit permit = co_await scheduler.get_version_layer_lock().acquire();
+Task<Status> write_version_namespace(BlockStore& store, DriveScheduler& scheduler,
+                                     std::function<Status()> check_access, BlockRange range,
+                                     RunBuffer content) {
+  TWINBLOCK_CHECK(get_version_namespace(range.segment.namespace_id).is_stored());
+  const Semaphore::Permit permit = co_await scheduler.get_version_namespace_lock().acquire();
   RunCursor cursor(to_span(content.runs));
   RunScanner scanner(store, range, ReadMode::kMetadata);
   while (co_await scanner.read_next()) {
@@ -151,20 +156,20 @@ Task<Status> write_version_layer(BlockStore& store, DriveScheduler& scheduler,
 
 std::vector<SegmentId> list_version_segments(const BlockStore& store, GroupId group_id) {
   std::vector<SegmentId> segments;
-  for (const LayerUsage& layer : store.list_layers(group_id)) {
-    if (is_version_layer(layer.layer_id))
-      std::ranges::copy(store.list_segments(group_id, layer.layer_id), std::back_inserter(segments));
+  for (const NamespaceUsage& usage : store.list_namespaces(group_id)) {
+    if (is_version_namespace(usage.namespace_id))
+      std::ranges::copy(store.list_segments(group_id, usage.namespace_id), std::back_inserter(segments));
   }
   return segments;
 }
 
-Task<Status> delete_version_layers(BlockStore& store, GroupId group_id, VolumeId volume_id) {
-  std::set<LayerId> layer_ids;
+Task<Status> delete_version_namespaces(BlockStore& store, GroupId group_id, VolumeId volume_id) {
+  std::set<NamespaceId> namespace_ids;
   for (const SegmentId& segment : list_version_segments(store, group_id)) {
-    if (segment.get_volume_id() == volume_id) layer_ids.insert(segment.layer_id);
+    if (segment.get_volume_id() == volume_id) namespace_ids.insert(segment.namespace_id);
   }
-  for (const LayerId layer_id : std::views::reverse(layer_ids))
-    TWINBLOCK_CO_RETURN_IF_ERROR(co_await store.delete_segments(group_id, layer_id));
+  for (const NamespaceId namespace_id : std::views::reverse(namespace_ids))
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await store.delete_segments(group_id, namespace_id));
   co_return Status();
 }
 
