@@ -32,6 +32,7 @@ VolumeTable::Change VolumeTable::apply_state(const pb::VolumeState& state) {
     *volume.descriptor.mutable_reservation() = state.reservation();
   }
   volume.serialized_state = state.SerializeAsString();
+  volume.attach_count = state.attach_count();
   volume.descriptor.set_state_version(state.state_version());
   volume.descriptor.set_last_attachment_id(state.last_attachment_id());
 

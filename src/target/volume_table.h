@@ -21,6 +21,7 @@ struct VolumeEntry {
   pb::VolumeState descriptor;  // The state without its attachments, as drives store it.
   std::vector<AttachmentId> attachment_ids;
   std::string serialized_state;  // With the attachments, for a manager that has lost its metadata.
+  uint32_t attach_count = 0;
 };
 
 // A request reads only this entry, which fits in one cache line with its key.

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <cstdint>
+
 namespace twinblock {
 
 // Lets the caller stop a write whose failure is decided outside this process (F4).
@@ -18,6 +20,9 @@ struct WriteOptions {
   WriteGuard* guard = nullptr;    // It must outlive the write.
   bool allocates_zeroes = false;  // A compare-and-write of zeros with zeros allocates its block.
   bool is_continuation = false;   // A compare-and-write whose request the IOPS limit has already counted.
+  // F5. Unless it is 0, the write fails with kMiscompare on a replica that knows a higher
+  // pb::VolumeState::attach_count.
+  uint32_t max_attach_count = 0;
 
   bool approve_transmission() const { return guard == nullptr || guard->approve_transmission(); }
   // For a write that another one would carry, and that cannot wait.

@@ -140,6 +140,11 @@ Status admit_attachment(ShardContext& shard, const DataPeer& peer, const Request
   const bool is_client_write = header.opcode == Opcode::kWrite || header.opcode == Opcode::kLockedWrite;
   if (!replica.admits_clients() || (is_client_write && !replica.admits_client_writes()))
     return ErrorCode::kNotReady;
+  if (const uint32_t max_count = get_max_attach_count(header);
+      max_count != 0 && shard.volumes.find_volume(attachment->volume_id)->attach_count > max_count)
+      [[unlikely]]
+    return make_error(ErrorCode::kMiscompare,
+                      "a node has attached the volume since the check of this resend");
   return check_range(header, shard.volumes);
 }
 
