@@ -49,7 +49,18 @@ void reindex_drive(ClusterState& state, Drive& drive) {
   reindex_for_columns(state, drive);
 }
 
+void add_mirrored_bytes(const Group& group, int64_t size_bytes) {
+  for (const Group::DriveAllocation& allocation : group.allocations) {
+    for (const Group::DriveAllocation& mirror : group.allocations) {
+      if (mirror.drive->target == allocation.drive->target) continue;
+      auto& sizes = allocation.drive->mirrored_bytes;
+      if ((sizes[mirror.drive->target] += size_bytes) == 0) sizes.erase(mirror.drive->target);
+    }
+  }
+}
+
 void count_shared_group(const Group& group, int sign) {
+  add_mirrored_bytes(group, sign * static_cast<int64_t>(group.provisioned_bytes));
   for (const Group::DriveAllocation& allocation : group.allocations) {
     auto& counts = allocation.drive->target->shared_group_counts;
     for (const Group::DriveAllocation& mirror : group.allocations) {
@@ -256,6 +267,7 @@ void ClusterState::set_allocations(Group& group, std::vector<Group::DriveAllocat
 
 void ClusterState::add_provisioned_bytes(Group& group, int64_t size_bytes) {
   group.provisioned_bytes += size_bytes;
+  add_mirrored_bytes(group, size_bytes);
   set_used_bytes(group, std::min(group.used_bytes, group.provisioned_bytes));
   for (const Group::DriveAllocation& allocation : group.allocations) {
     allocation.drive->provisioned_bytes += size_bytes;
