@@ -17,8 +17,6 @@ constexpr int kMaxPendingReservationCommandCount = 4;
 
 constexpr uint32_t kMinControlProtocolVersion = 2;
 constexpr uint32_t kMaxControlProtocolVersion = 5;
-// The first version whose nodes can attach a layered volume.
-constexpr uint32_t kLayerControlProtocolVersion = 5;
 constexpr uint32_t kMaxControlMessageBytes = 64 << 20;
 
 // Returns "<role>:<name>", such as "client:node-1".

@@ -10,7 +10,6 @@ namespace twinblock {
 
 uint32_t choose_segment_stride(uint32_t segment_count) {
   constexpr uint32_t kGrowthFactor = 4;
-  constexpr uint32_t kMinSegmentStride = 4096;
   TWINBLOCK_CHECK(segment_count <= UINT32_MAX / kGrowthFactor);
   return std::max(segment_count * kGrowthFactor, kMinSegmentStride);
 }

@@ -18,6 +18,7 @@ class LayerList;
 }
 
 constexpr size_t kMaxLayerCount = 64;
+constexpr uint32_t kMinSegmentStride = 4096;
 // S3: the live layer in the requests of a snapshot's reader. No layer is newer, so none is refused as stale.
 constexpr LayerNumber kNoLiveLayer{UINT32_MAX};
 
