@@ -27,6 +27,10 @@ Status validate_layer_list(const pb::LayerList& record) {
                       "a layer list with segment_stride {} lacks a stride or layer 0",
                       record.segment_stride());
   }
+  if (record.segment_stride() < kMinSegmentStride) {
+    return make_error(ErrorCode::kInvalidArgument, "segment_stride {} is below {}", record.segment_stride(),
+                      kMinSegmentStride);
+  }
   const uint32_t live_layer = numbers[numbers.size() - 1];
   if (std::ranges::adjacent_find(numbers, std::greater_equal()) != numbers.end() ||
       (record.prepared_layer() != 0 && record.prepared_layer() <= live_layer))
@@ -71,10 +75,9 @@ std::optional<LayerNumber> LayerList::find_lower_layer(LayerNumber layer) const 
   return position == layers_.begin() ? std::nullopt : std::optional(*std::prev(position));
 }
 
-SegmentId LayerList::move_to_layer(SegmentId segment, LayerNumber layer) const {
-  TWINBLOCK_CHECK(layer <= (is_layered() ? get_max_layer(segment_stride_) : LayerNumber{0}));
-  if (is_layered()) segment.index = to_integer(layer) * segment_stride_ + segment.index % segment_stride_;
-  return segment;
+uint32_t LayerList::compute_segment_index(uint32_t segment_index, LayerNumber layer) const {
+  TWINBLOCK_CHECK(layer <= get_max_layer(segment_stride_));
+  return to_integer(layer) * segment_stride_ + segment_index % segment_stride_;
 }
 
 void LayerList::switch_to_prepared_layer() {

@@ -59,7 +59,11 @@ class LayerList {
     return LayerNumber{is_layered() ? segment.index / segment_stride_ : 0};
   }
   // These two return the same blocks in `layer`. Precondition: it is 0, or is_layered().
-  SegmentId move_to_layer(SegmentId segment, LayerNumber layer) const;
+  SegmentId move_to_layer(SegmentId segment, LayerNumber layer) const {
+    if (is_layered() || layer != LayerNumber{0}) [[unlikely]]
+      segment.index = compute_segment_index(segment.index, layer);
+    return segment;
+  }
   BlockRange move_to_layer(BlockRange range, LayerNumber layer) const {
     range.segment = move_to_layer(range.segment, layer);
     return range;
@@ -74,6 +78,8 @@ class LayerList {
   bool operator==(const LayerList&) const = default;
 
  private:
+  uint32_t compute_segment_index(uint32_t segment_index, LayerNumber layer) const;
+
   uint32_t segment_stride_ = 0;
   std::optional<LayerNumber> prepared_layer_;
   boost::container::small_vector<LayerNumber, 2> layers_{LayerNumber{0}};

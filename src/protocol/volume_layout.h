@@ -46,6 +46,8 @@ class VolumeLayout {
   std::optional<BlockRange> find_segment(const SegmentId& segment) const;
   std::vector<BlockRange> list_segments(GroupId group_id) const;
   std::vector<BlockRange> list_all_segments() const;
+  // `ranges` are in layer 0.
+  std::vector<BlockRange> repeat_in_all_layers(std::vector<BlockRange> ranges) const;
 
  private:
   struct Extent {
@@ -55,7 +57,6 @@ class VolumeLayout {
     boost::container::small_vector<GroupId, kTypicalGroupCount> group_ids;
   };
 
-  std::vector<BlockRange> repeat_in_all_layers(std::vector<BlockRange> ranges) const;
   // `segment_index` is in layer 0.
   const Extent& find_extent_of_segment(uint32_t segment_index) const;
   BlockRange make_range(const Extent& extent, size_t column, uint64_t column_block,

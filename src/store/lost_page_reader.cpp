@@ -15,18 +15,18 @@ Task<> append_page_runs(MapState& state, std::span<const HashedEntry> extents, B
     while (!extents.empty() && extents.front().get_end_block() <= block) extents = extents.subspan(1);
     if (extents.empty()) co_return;
     const HashedEntry& extent = extents.front();
-    const bool is_unwritten = extent.get_first_block() > block;
+    const bool is_gap = extent.get_first_block() > block;
     const uint32_t end_block =
-        std::min(requested.get_end_block(), is_unwritten ? extent.get_first_block() : extent.get_end_block());
+        std::min(requested.get_end_block(), is_gap ? extent.get_first_block() : extent.get_end_block());
     const BlockRun run =
-        is_unwritten ? BlockRun{.first_block = block, .block_count = end_block - block, .flags = kRunZero}
-                     : extent.get_slice(block, end_block).to_run();
+        is_gap ? BlockRun{.first_block = block, .block_count = end_block - block, .flags = kRunZero}
+               : extent.get_slice(block, end_block).to_run();
     block = end_block;
     if (run.has_data()) {
       const Buffer data = co_await state.drive.reread_block(extent);
       if (data.empty()) continue;
       result.data.append(data);
-    } else if (run.flags != kRunZero) {
+    } else if (run.get_state_flags() != kRunZero) {
       continue;
     }
     result.runs.push_back(run);

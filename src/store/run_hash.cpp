@@ -15,7 +15,7 @@ uint64_t mix_bits(uint64_t value) { return Random(value)(); }
 // Odd, so that multiplication by it loses no information, except for "never written".
 uint64_t hash_state(const BlockRun& run) {
   if (run.has_flag(kRunSuspect)) return mix_bits(kRunSuspect) | 1;
-  const uint64_t kind = run.flags & (kRunZero | kRunLost | kRunDamaged);
+  const uint64_t kind = run.flags & (kRunZero | kRunUnwritten | kRunLost | kRunDamaged);
   if (kind == kRunZero && run.version == Version{}) return 0;
   const uint64_t content = kind << 32 | (run.has_data() ? run.checksum : 0);
   return mix_bits(mix_bits(mix_bits(run.version.major) + run.version.minor) + content) | 1;

@@ -46,6 +46,7 @@ pb::ReplicaLayout make_replica_layout(const pb::VolumeRecord& volume) {
   pb::ReplicaLayout layout;
   layout.set_size_bytes(volume.size_bytes());
   *layout.mutable_extents() = volume.extents();
+  if (volume.has_layers()) *layout.mutable_layers() = volume.layers();
   return layout;
 }
 
@@ -58,9 +59,10 @@ pb::ReplicaDescriptor make_replica_descriptor(const pb::VolumeState& stored) {
   return entry;
 }
 
-// Within one history, a resize only appends extents.
+// Within one history, a resize only appends extents, and a layer list only advances.
 bool is_extension_of(const pb::VolumeRecord& volume, const pb::VolumeRecord& previous) {
   return volume.size_bytes() >= previous.size_bytes() &&
+         !LayerList(volume.layers()).merge(LayerList(previous.layers())) &&
          std::ranges::mismatch(previous.extents(), volume.extents(), kIsSameMessage).in1 ==
              previous.extents().end();
 }

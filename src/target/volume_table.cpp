@@ -26,6 +26,7 @@ VolumeTable::Change VolumeTable::apply_state(const pb::VolumeState& state) {
       unlink_layout(volume_id, volume.layout);
       volume.layout = VolumeLayout(state.volume());
     }
+    volume.layers.update_layers(volume.layout.get_layers());
     for (const GroupId group_id : volume.layout.get_group_ids())
       group_volume_ids_[group_id].insert(volume_id);
     *volume.descriptor.mutable_volume() = state.volume();
@@ -52,6 +53,7 @@ VolumeTable::Change VolumeTable::apply_state(const pb::VolumeState& state) {
                .principal = std::make_unique<std::string>(record.principal()),
                .was_used_by_former_principal = entry.was_used()};
     entry.is_read_only = record.mode() == pb::ATTACHMENT_MODE_READ_ONLY;
+    entry.is_layered = volume.layout.get_layers().is_layered();
     entry.can_read = record.can_read();
     entry.can_write = record.can_write();
     entry.is_preempted = record.is_preempted();
@@ -96,7 +98,7 @@ void VolumeTable::unlink_layout(VolumeId volume_id, const VolumeLayout& layout) 
     volume_ids.erase(volume_id);
     if (volume_ids.empty()) group_volume_ids_.erase(group_id);
   }
-  for (const BlockRange& range : layout.locate_segment_ranges(0, layout.get_block_count())) {
+  for (const BlockRange& range : layout.list_all_segments()) {
     segment_block_counts_.erase(range.segment);
   }
 }

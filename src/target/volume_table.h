@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "protocol/range_lock.h"
+#include "target/layers/layer_admission.h"
 #include "target/recovery/replica_context.h"
 
 namespace twinblock {
@@ -21,6 +22,7 @@ struct VolumeEntry {
   pb::VolumeState descriptor;  // The state without its attachments, as drives store it.
   std::vector<AttachmentId> attachment_ids;
   std::string serialized_state;  // With the attachments, for a manager that has lost its metadata.
+  LayerAdmission layers;
   uint32_t attach_count = 0;
 };
 
@@ -35,6 +37,7 @@ struct AttachmentEntry {
   uint64_t connection_id = 0;  // That used the attachment last (F2). Its principal has been checked.
   std::unique_ptr<const std::string> principal;
   bool was_used_by_former_principal = false;
+  bool is_layered = false;  // Of its volume.
 
   bool was_used() const { return connection_id != 0 || was_used_by_former_principal; }
 };
@@ -61,6 +64,8 @@ class VolumeTable final : public VolumeCatalog {
   uint64_t get_unknown_transition_count() const { return unknown_transition_count_; }
 
   const VolumeEntry* find_volume(VolumeId volume_id) const;
+  // Precondition: the volume exists.
+  LayerAdmission& get_layer_admission(VolumeId volume_id) { return volumes_.at(volume_id).layers; }
   AttachmentEntry* find_attachment(AttachmentId attachment_id) {
     const auto entry = attachments_.find(attachment_id);
     return entry == attachments_.end() ? nullptr : &entry->second;

@@ -110,6 +110,15 @@ void ScriptedCluster::publish_volume() {
   simulation.run_for(5ms);
 }
 
+void ScriptedCluster::add_live_layer() {
+  pb::LayerList& layers = *volume.mutable_volume()->mutable_layers();
+  if (layers.segment_stride() == 0) layers.add_layer_numbers(0);
+  layers.set_segment_stride(kMinSegmentStride);
+  segment.index += kMinSegmentStride;
+  layers.add_layer_numbers(segment.index / kMinSegmentStride);
+  publish_volume();
+}
+
 bool ScriptedCluster::is_volume_confirmed(int target_index) const {
   return std::ranges::any_of(targets[target_index]->results.volumes(), [&](const pb::VolumeVersion& version) {
     return version.volume_id() == to_integer(kVolumeId) && version.state_version() == volume.state_version();
@@ -217,7 +226,8 @@ RawRequest ScriptedCluster::make_request(Opcode opcode, AttachmentId attachment_
   RawRequest request{{.opcode = opcode,
                       .epoch = Epoch{record.epoch()},
                       .attachment_id = attachment_id,
-                      .range = {kSegment, first_block, block_count}}};
+                      .range = {segment, first_block, block_count}}};
+  set_live_layer(request.header, LayerNumber{segment.index / kMinSegmentStride});
   if (attachment_id == kOtherVolumeWriter)
     request.header.range.segment.namespace_id = get_volume_namespace_id(kOtherVolumeId);
   return request;
@@ -256,6 +266,7 @@ std::string ScriptedCluster::read_block(int target_index, uint32_t block) {
   if (run.has_flag(kRunTorn)) return "torn";
   if (run.has_flag(kRunDamaged)) return "damaged";
   if (run.has_flag(kRunLost)) return "lost";
+  if (run.has_flag(kRunUnwritten)) return "inherited";
   if (run.has_flag(kRunZero)) return run.version == Version{} ? "unwritten" : "zero";
   TWINBLOCK_CHECK(reply.data == std::string(kBlockSize, reply.data.front()));
   return reply.data.substr(0, 1);

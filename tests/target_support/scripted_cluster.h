@@ -7,6 +7,7 @@
 
 #include "protocol/control_channel.h"
 #include "protocol/feature_level.h"
+#include "protocol/layer_list.h"
 #include "sim_environment/simulation.h"
 #include "target/target_shard.h"
 #include "target_support/raw_client.h"
@@ -65,6 +66,8 @@ class ScriptedCluster {
   void send_update(int target_index, const pb::TargetUpdate& update);
   // Raises the version of `volume`, and sends it to all running targets.
   void publish_volume();
+  // Publishes a new live layer, and moves `segment` there.
+  void add_live_layer();
   bool is_volume_confirmed(int target_index) const;
   // Makes `record` the next epoch.
   void plan_epoch(const std::vector<Member>& members, pb::GroupPhase phase = pb::GROUP_PHASE_SERVING);
@@ -86,8 +89,8 @@ class ScriptedCluster {
   RawReply call(int target_index, const RawRequest& request);
   // Writes to each of the targets, and optionally settles there.
   void write(const std::vector<int>& target_indexes, RawRequest request, bool is_settled = true);
-  // Returns the state of one block: its fill character, or "zero", "unwritten", "lost", "suspect", "torn",
-  // "damaged" or an error name.
+  // Returns the state of one block: its fill character, or "zero", "unwritten", "inherited" (kRunUnwritten),
+  // "lost", "suspect", "torn", "damaged" or an error name.
   std::string read_block(int target_index, uint32_t block);
   // Flips a bit in every stored copy of a block that is filled with `fill`.
   void corrupt_blocks(int target_index, char fill);
@@ -99,6 +102,7 @@ class ScriptedCluster {
   pb::VolumeState volume;
   pb::VolumeState other_volume;
   pb::GroupRecord record;
+  SegmentId segment = kSegment;  // Of the requests. Its layer is their live one.
 
  private:
   void accept_target(std::unique_ptr<Stream> stream);

@@ -31,7 +31,8 @@ AttachmentControl::AttachmentControl(NodeServices& node, const AttachOptions& op
       attach_timeout_(options.attach_timeout),
       on_io_stopped_(std::move(on_io_stopped)),
       io_state_(node.get_clock(), options.io_timeout, link_.get(),
-                link_ ? &link_->get_shared()->written_blocks : nullptr) {
+                link_ ? &link_->get_shared()->written_blocks : nullptr,
+                link_ ? &link_->get_shared()->layers : nullptr) {
   io_state_.requester.post = node.get_post_function();
   io_state_.is_exclusive = mode_ == pb::ATTACHMENT_MODE_EXCLUSIVE;
   io_state_.requester.attachment_id = attachment_id;
@@ -138,6 +139,7 @@ void AttachmentControl::update_state(const pb::VolumeState& state) {
   if (is_fenced()) return;
 
   layout_.emplace(volume);
+  adopt_layers(layout_->get_layers());
   size_bytes_ = std::min(volume.size_bytes(), layout_->get_block_count() * kBlockSize);
   for (const GroupId group_id : layout_->get_group_ids()) {
     std::unique_ptr<GroupChannel>& channel = channels_[group_id];

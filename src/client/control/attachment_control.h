@@ -83,6 +83,10 @@ class AttachmentControl {
   }
   // Ignores a state that is not newer.
   void update_state(const pb::VolumeState& state);
+  // Of all threads. Its live layer may still be the prepared one in the volume's record.
+  const LayerList& get_layers() { return io_state_.layer_view.get_layers(); }
+  // Merges `layers` into that list. IO that starts later uses the result, on any queue (Q3).
+  void adopt_layers(const LayerList& layers) { io_state_.layer_view.adopt_layers(layers); }
   // Fails all started and future IO (C2).
   void fence(std::string_view reason);
   // Opens the connections and takes the exclusive tokens, so that the first IO is not slower than others.

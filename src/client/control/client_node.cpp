@@ -298,6 +298,7 @@ void Node::register_node() {
   registration.set_confirms_access_changes(true);
   registration.set_accepts_repair_delegations(true);
   registration.set_answers_commit_queries(true);
+  registration.set_supports_layers(true);
   message.mutable_peer_report()->set_version(get_version());
   *registration.mutable_revocation_cursor() = manager_.get_revocation_cursor();
   for (const auto& [id, attachment] : attachments_) {

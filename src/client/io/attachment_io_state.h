@@ -11,14 +11,17 @@ class AttachmentLink;
 
 // The state that the writers of one attachment share on one thread.
 struct AttachmentIoState {
-  // Both pointers are null for a node without queues.
+  // The pointers are null for a node without queues.
   AttachmentIoState(PauseClock& pause_clock, Duration timeout, AttachmentLink* attachment_link,
-                    WrittenBlockCache* shared_blocks)
+                    WrittenBlockCache* shared_blocks, SharedLayerList* shared_layers)
       : clock(pause_clock),
         io_timeout(get_expiry_delay(timeout)),
         link(attachment_link),
         written_blocks(shared_blocks != nullptr ? *shared_blocks : own_written_blocks),
-        background_tasks(pause_clock.get_environment()) {}
+        layer_view(shared_layers),
+        background_tasks(pause_clock.get_environment()) {
+    requester.layer_view = &layer_view;
+  }
 
   PauseClock& clock;
   Duration io_timeout;
@@ -27,6 +30,7 @@ struct AttachmentIoState {
   AttachmentLink* const link;
   WrittenBlockCache own_written_blocks;
   WrittenBlockCache& written_blocks;
+  LayerView layer_view;
   TaskScope background_tasks;  // Token rounds and unlocks, which outlive a cancelled IO.
 };
 

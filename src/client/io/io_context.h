@@ -8,6 +8,7 @@
 #include "client/control/pause_clock.h"
 #include "client/io/replica_wait.h"
 #include "client/io/write_options.h"
+#include "client/layers/layer_view.h"
 #include "client/queues/mailbox.h"
 #include "protocol/write_access.h"
 
@@ -26,6 +27,7 @@ struct Requester {
   Status fence_status;  // Once it is an error, no request is sent any more (C2).
   std::function<void()> on_fenced_by_target;
   std::function<void(const WriteAccess&)> on_access_reported;  // F7, by a target.
+  LayerView* layer_view = nullptr;                             // Null for an agent.
   PostFunction post;  // Reaches its thread. Empty for a node without queues.
 };
 

@@ -15,11 +15,11 @@ void LostBlockSet::visit_ranges(const RangeVisitor& visitor) const {
   while (!cursors.empty()) {
     const uint64_t first_block = cursors.top().first;
     uint64_t end_block = first_block;
-    while (!cursors.empty() && cursors.top().first == end_block) {
-      BlockRange range = cursors.top().second;
+    while (!cursors.empty() && cursors.top().first <= end_block) {
+      auto [block, range] = cursors.top();
       cursors.pop();
-      const uint32_t block_count = layout_.locate_blocks(end_block, range.block_count).block_count;
-      end_block += block_count;
+      const uint32_t block_count = layout_.locate_blocks(block, range.block_count).block_count;
+      end_block = std::max(end_block, block + block_count);
       range.first_block += block_count;
       range.block_count -= block_count;
       if (range.block_count > 0) add_cursor(range);

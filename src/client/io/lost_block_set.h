@@ -16,7 +16,7 @@ class LostBlockSet {
   LostBlockSet() = default;
   explicit LostBlockSet(VolumeLayout layout) : layout_(std::move(layout)) {}
 
-  // Precondition: `range` is not empty, and overlaps no earlier one.
+  // Precondition: `range` is not empty. It may be in any layer.
   void add_blocks(const BlockRange& range) { ranges_.push_back(range); }
   // Visits the maximal byte ranges in ascending order.
   void visit_ranges(const RangeVisitor& visitor) const;

@@ -17,53 +17,16 @@ GroupChannel::GroupChannel(AttachmentIoState& io_state, std::shared_ptr<MirrorGr
       group_(std::move(group)),
       writes_(io_state.link != nullptr ? io_state.link->get_channel(group_->get_id()).writes : own_writes_),
       rollback_guard_(io_state, *group_, volume_id),
+      reader_(io_state.layer_view, *group_, rollback_guard_),
       tokens_(io_state, *group_, nullptr),
       shared_writer_(io_state, *group_, rollback_guard_, writes_),
-      locked_writer_(io_state, *group_, rollback_guard_, writes_) {}
-
-Task<Status> GroupChannel::read_in_any_epoch(const IoContext& io, BlockRange range, ReadKind kind,
-                                             RunBuffer& result) {
-  for (;;) {
-    if (!rollback_guard_.admits_io())
-      TWINBLOCK_CO_RETURN_IF_ERROR(co_await rollback_guard_.verify_replicas(io));
-    const EpochContext context(io, *group_);
-    Status status = co_await read_blocks(context, range, kind, result);
-    if (status.is_ok()) status = rollback_guard_.record_read(context, range.segment, to_span(result.runs));
-    if (status.get_code() != ErrorCode::kStaleEpoch) co_return status;
-  }
-}
+      locked_writer_(io_state, *group_, rollback_guard_, reader_, writes_) {}
 
 Task<Status> GroupChannel::read(const IoContext& io, BlockRange range, size_t offset_bytes,
                                 MutableByteSpan output) {
   RunBuffer result;
-  TWINBLOCK_CO_RETURN_IF_ERROR(co_await read_in_any_epoch(io, range, ReadKind::kProbed, result));
+  TWINBLOCK_CO_RETURN_IF_ERROR(co_await reader_.read_content(io, range, ReadKind::kProbed, result));
   co_return copy_read_result(result, range, offset_bytes, output);
-}
-
-Task<Status> GroupChannel::read_nonzero_runs(const IoContext& io, BlockRange range, RunBuffer& result) {
-  for (;;) {
-    if (!rollback_guard_.admits_io())
-      TWINBLOCK_CO_RETURN_IF_ERROR(co_await rollback_guard_.verify_replicas(io));
-    const EpochContext context(io, *group_);
-    ReplicaViews views;
-    ReplicaFanOut fan_out(context, range, &views);
-    if (context.members.is_serving) {
-      fan_out.send(context.members.all, Opcode::kRead, ReadMode::kMetadata);
-    } else {
-      fan_out.wait_for_next_epoch();
-    }
-    Status status = co_await fan_out;
-    if (status.is_ok()) status = rollback_guard_.record_read(context, range.segment, {});
-    if (status.get_code() == ErrorCode::kStaleEpoch) continue;
-    TWINBLOCK_CO_RETURN_IF_ERROR(status);
-    result.covered_block_count = clip_to_coverage(range, views, context.members).block_count;
-    for (const ReplicaView& view : views) {
-      std::ranges::copy_if(view.content.runs, std::back_inserter(result.runs), [](const BlockRun& run) {
-        return run.has_data() || (run.flags & (kRunUnsettled | kRunLost | kRunSuspect | kRunDamaged)) != 0;
-      });
-    }
-    co_return Status();
-  }
 }
 
 bool GroupChannel::has_exclusive_token() const {
@@ -78,7 +41,10 @@ bool GroupChannel::has_exclusive_token() const {
 // Another queue may use up or replace the token before the caller takes a version.
 Task<Status> GroupChannel::acquire_exclusive_token(const IoContext& io, SegmentId segment) {
   for (;;) {
+    const LayerList& layers = io_state_.layer_view.get_layers();
+    segment = layers.move_to_layer(segment, layers.get_live_layer());
     const Result<TokenGrant> grant = co_await tokens_.acquire_token(io, {.segment = segment});
+    if (grant.get_code() == ErrorCode::kStaleLayer) continue;
     if (!grant.is_ok()) co_return grant.get_status();
     const std::lock_guard lock(writes_.mutex);
     if (!has_exclusive_token() && grant->token > writes_.last_exclusive_version.get_token()) {
@@ -97,13 +63,16 @@ Version GroupChannel::take_exclusive_version(bool is_zero_update) {
   return last_version;
 }
 
-Status GroupChannel::assign_version(VersionedWrite& write, bool is_zero_update,
-                                    std::optional<WriteOrder::Entry>& order_entry) {
+Status GroupChannel::assign_version(VersionedWrite& write, const BlockRange& range, bool is_zero_update,
+                                    std::optional<WriteOrder::Entry>& order_entry, LayerNumber& layer) {
   const std::lock_guard lock(writes_.mutex);
   if (!has_exclusive_token()) return ErrorCode::kRetry;
-  if (order_entry && order_entry->may_be_overwritten())
-    return {ErrorCode::kDataLoss, "a block was lost during overlapping writes; repeat the write"};
-  order_entry.emplace(writes_.write_order, write.range, group_->get_membership().epoch);
+  if (order_entry && order_entry->may_be_overwritten()) return ErrorCode::kBusy;
+  order_entry.emplace(writes_.write_order, range, group_->get_membership().epoch);
+  // Under the mutex, so that a higher version is never in a lower layer.
+  const LayerList& layers = io_state_.layer_view.get_layers();
+  layer = layers.get_live_layer();
+  write.range = layers.move_to_layer(range, layer);
   write.set_version(take_exclusive_version(is_zero_update));
   return {};
 }
@@ -121,7 +90,7 @@ Task<Status> GroupChannel::verify_base(const IoContext& io, UpdateBase& base, By
   base.epoch = group_->get_membership().epoch;
   const BlockRange range = base.update.range;
   RunBuffer content;
-  TWINBLOCK_CO_RETURN_IF_ERROR(co_await read_in_any_epoch(io, range, ReadKind::kProbed, content));
+  TWINBLOCK_CO_RETURN_IF_ERROR(co_await reader_.read_content(io, range, ReadKind::kProbed, content));
   Buffer block;
   block.resize(kBlockSize);
   TWINBLOCK_CO_RETURN_IF_ERROR(copy_read_result(content, range, 0, block));
@@ -145,9 +114,17 @@ Task<Status> GroupChannel::write_exclusively(const IoContext& io, BlockRange ran
   io_state_.written_blocks.invalidate_range(range);
   VersionedWrite write(range, data);
   GuardedOptional<WriteOrder::Entry> order_entry(writes_.mutex);
+  LayerNumber layer{};
+  bool is_sent = false;
+  bool is_layer_closed = false;
   for (bool needs_version = true;;) {
     while (needs_version) {
-      Status status = assign_version(write, base != nullptr && data.empty(), order_entry);
+      Status status = assign_version(write, range, base != nullptr && data.empty(), order_entry, layer);
+      if (status.get_code() == ErrorCode::kBusy) {
+        co_return is_layer_closed
+            ? make_closed_layer_error()
+            : Status(ErrorCode::kDataLoss, "a block was lost during overlapping writes; repeat the write");
+      }
       needs_version = status.get_code() == ErrorCode::kRetry;
       if (needs_version) status = co_await acquire_exclusive_token(io, range.segment);
       TWINBLOCK_CO_RETURN_IF_ERROR(status);
@@ -159,8 +136,8 @@ Task<Status> GroupChannel::write_exclusively(const IoContext& io, BlockRange ran
       TWINBLOCK_CO_RETURN_IF_ERROR(co_await verify_base(io, *base, data));
       continue;
     }
-    const EpochContext context(io, *group_);
-    ReplicaFanOut fan_out(context, range);
+    const EpochContext context(io, *group_, layer);
+    ReplicaFanOut fan_out(context, write.range);
     fan_out.set_payload(to_span(write.runs), data);
     fan_out.send_write(Opcode::kWrite);
     Status status = co_await fan_out;
@@ -177,7 +154,13 @@ Task<Status> GroupChannel::write_exclusively(const IoContext& io, BlockRange ran
     }
     // C2: two versions of a write with none between them take effect as one. A partial write has lost its
     // base.
-    needs_version = is_token_refused && needs_local_lock;
+    is_sent |= fan_out.has_sent_write();
+    is_layer_closed = status.get_code() == ErrorCode::kStaleLayer;  // S5: it continues in the live layer.
+    needs_version = (is_token_refused && needs_local_lock) || is_layer_closed;
+    if (is_layer_closed && (!is_sent || !is_rule_enabled(ProtocolRule::kS5OverlappingWrite))) {
+      const std::lock_guard lock(writes_.mutex);
+      order_entry.reset();
+    }
     if (!needs_version && status.get_code() != ErrorCode::kStaleEpoch) co_return status;
     mark_coverage("client_write_crosses_epoch");
   }
@@ -210,9 +193,10 @@ Task<Status> GroupChannel::update_block(const IoContext& io, BlockUpdate update)
     const ReadKind kind =
         is_rule_enabled(ProtocolRule::kExclusiveRead) ? ReadKind::kGrant : ReadKind::kProbed;
     RunBuffer base;
-    TWINBLOCK_CO_RETURN_IF_ERROR(co_await read_in_any_epoch(io, update.range, kind, base));
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await reader_.read_content(io, update.range, kind, base));
     TWINBLOCK_CO_RETURN_IF_ERROR(merge_update(update, base, block));
-    if (is_redundant_zero_update(update, base)) {
+    // Above layer 0, the versions of `base` may be inherited (S2).
+    if (io_state_.layer_view.get_live_layer() == LayerNumber{0} && is_redundant_zero_update(update, base)) {
       if (!writes_.has_failed_write() || !may_be_replaced_by_recovery(base, group_->get_membership().epoch))
         co_return Status();
       UpdateBase zeros{update, std::move(block), salvage_epoch, epoch};
@@ -232,15 +216,17 @@ Task<Status> GroupChannel::update_block(const IoContext& io, BlockUpdate update)
 Task<Status> GroupChannel::probe_replicas(const IoContext& io, VolumeId volume_id) {
   for (;;) {
     const EpochContext context(io, *group_);
-    ReplicaFanOut fan_out(context, {.segment = {.group_id = group_->get_id(),
-                                                .namespace_id = get_volume_namespace_id(volume_id)}});
-    if (context.members.is_serving) {
-      fan_out.send(context.members.all, Opcode::kProbe);
-    } else {
-      fan_out.wait_for_next_epoch();
-    }
-    Status status = co_await fan_out;
+    Status status = co_await probe_all_replicas(context, get_first_segment(volume_id));
     if (status.get_code() != ErrorCode::kStaleEpoch) co_return status;
+  }
+}
+
+Task<Status> GroupChannel::switch_replicas(const IoContext& io, VolumeId volume_id) {
+  for (;;) {
+    const EpochContext context(io, *group_, io_state_.layer_view.get_live_layer());
+    Status status = co_await probe_all_replicas(context, get_first_segment(volume_id));
+    if (status.get_code() != ErrorCode::kStaleEpoch && status.get_code() != ErrorCode::kStaleLayer)
+      co_return status;
   }
 }
 
@@ -249,8 +235,7 @@ Task<Status> GroupChannel::contact_replicas(const IoContext& io, VolumeId volume
   // A token needs write access, and a refusal has no clock for the check of hidden pauses (F4).
   if (!io_state_.is_exclusive || !io_state_.requester.can_write || has_exclusive_token())
     return probe_replicas(io, volume_id);
-  return acquire_exclusive_token(
-      io, {.group_id = group_->get_id(), .namespace_id = get_volume_namespace_id(volume_id)});
+  return acquire_exclusive_token(io, get_first_segment(volume_id));
 }
 
 }  // namespace twinblock

@@ -2,15 +2,15 @@
 
 #include <memory>
 
+#include "client/layers/layer_reader.h"
 #include "client/mirror/locked_writer.h"
-#include "client/mirror/read_repair.h"
 #include "client/mirror/shared_writer.h"
 #include "client/mirror/write_state.h"
 
 namespace twinblock {
 
-// The IO of one attachment to one mirror group, through any number of epochs. Spans must stay valid and
-// unchanged until the operation ends.
+// The IO of one attachment to one mirror group, through any number of epochs and layers. All ranges are in
+// layer 0. Spans must stay valid and unchanged until the operation ends.
 class GroupChannel {
  public:
   GroupChannel(AttachmentIoState& io_state, std::shared_ptr<MirrorGroup> group, VolumeId volume_id);
@@ -23,8 +23,10 @@ class GroupChannel {
   Epoch get_oldest_write_epoch() { return writes_.get_oldest_write_epoch(group_->get_membership().epoch); }
   void resend_old_unlocks() { locked_writer_.resend_old_unlocks(); }
 
-  // For a prefix of `range`, returns the runs of every replica that are not settled zeros. They may overlap.
-  Task<Status> read_nonzero_runs(const IoContext& io, BlockRange range, RunBuffer& result);
+  // See LayerReader.
+  Task<Status> read_nonzero_runs(const IoContext& io, BlockRange range, RunBuffer& result) {
+    return reader_.read_nonzero_runs(io, range, result);
+  }
   // `output` is the part of `range` that starts at `offset_bytes`, and touches each of its blocks.
   Task<Status> read(const IoContext& io, BlockRange range, size_t offset_bytes, MutableByteSpan output);
   // Empty data discards the range.
@@ -34,17 +36,24 @@ class GroupChannel {
   Task<Status> probe_replicas(const IoContext& io, VolumeId volume_id);
   // The same, but an exclusive attachment with write access takes its token with it.
   Task<Status> contact_replicas(const IoContext& io, VolumeId volume_id);
+  // S8: the same with the live layer, so that every replica switches to it. The attachment needs write
+  // access.
+  Task<Status> switch_replicas(const IoContext& io, VolumeId volume_id);
 
  private:
-  Task<Status> read_in_any_epoch(const IoContext& io, BlockRange range, ReadKind kind, RunBuffer& result);
+  // For a request without a block range.
+  SegmentId get_first_segment(VolumeId volume_id) const {
+    return {.group_id = group_->get_id(), .namespace_id = get_volume_namespace_id(volume_id)};
+  }
   Task<Status> combine_addition(const IoContext& io, BlockUpdate update);
   Task<Status> acquire_exclusive_token(const IoContext& io, SegmentId segment);
   // Precondition of these two: writes_.mutex is held.
   bool has_exclusive_token() const;
   Version take_exclusive_version(bool is_zero_update);
-  // Fails with kRetry without an exclusive token. `order_entry` is that of the previous version, if any.
-  Status assign_version(VersionedWrite& write, bool is_zero_update,
-                        std::optional<WriteOrder::Entry>& order_entry);
+  // Fails with kRetry without an exclusive token, and with kBusy if `order_entry`, which is that of a version
+  // that was sent, may be overwritten. Moves `write` to the live layer, which it stores in `layer`.
+  Status assign_version(VersionedWrite& write, const BlockRange& range, bool is_zero_update,
+                        std::optional<WriteOrder::Entry>& order_entry, LayerNumber& layer);
   // What a partial write has assumed about its block.
   struct UpdateBase {
     const BlockUpdate& update;
@@ -61,6 +70,7 @@ class GroupChannel {
   WriteState own_writes_;
   WriteState& writes_;  // own_writes_, or that of all queues.
   RollbackGuard rollback_guard_;
+  LayerReader reader_;
   TokenSource tokens_;
   SharedWriter shared_writer_;
   LockedWriter locked_writer_;

@@ -52,10 +52,11 @@ struct LockedWriter::LockedRead {
 };
 
 LockedWriter::LockedWriter(AttachmentIoState& io_state, MirrorGroup& group, RollbackGuard& rollback_guard,
-                           WriteState& writes)
+                           LayerReader& reader, WriteState& writes)
     : io_state_(io_state),
       group_(group),
       rollback_guard_(rollback_guard),
+      reader_(reader),
       writes_(writes),
       queue_unlocks_(io_state.link != nullptr ? &io_state.link->get_channel(group.get_id()).unlocks
                                               : nullptr) {}
@@ -122,12 +123,16 @@ Task<Status> LockedWriter::lock_and_read(const EpochContext& context, const Bloc
 
 // Fails with kLockNotHeld if no replica has held the lock throughout.
 Task<Status> LockedWriter::write_under_lock(const EpochContext& context, BlockLock& lock,
-                                            const VersionedWrite& write) {
+                                            const VersionedWrite& write, WriteLayer& layer) {
+  if (layer.is_below_prepared_layer()) [[unlikely]]
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await layer.confirm_layer(context));
   ReplicaFanOut fan_out(context, write.range);
   fan_out.get_header().lock_id = lock.id;
   fan_out.set_payload(to_span(write.runs), write.data);
   fan_out.send_write(Opcode::kLockedWrite);
-  TWINBLOCK_CO_RETURN_IF_ERROR(co_await fan_out);
+  const Status status = co_await fan_out;
+  if (fan_out.has_sent_write()) layer.set_sent(true);
+  TWINBLOCK_CO_RETURN_IF_ERROR(status);
   if (const ReplicaMask refused_mask = fan_out.get_refused_mask(); refused_mask != 0) {
     if (refused_mask == context.members.all && is_rule_enabled(ProtocolRule::kL4Continuity)) {
       // L9. Only a replica that granted the lock sets a flag, so an equal count means the same replicas.
@@ -146,12 +151,12 @@ Task<Status> LockedWriter::write_under_lock(const EpochContext& context, BlockLo
 }
 
 // A queued lock request gets no reply, so its timeout would blame the target. Runs until it is cancelled.
-Task<> LockedWriter::track_lock_holder(const IoContext& io, BlockRange range, Status& conflict) {
+Task<> LockedWriter::track_lock_holder(const IoContext& io, const WriteLayer& layer, Status& conflict) {
   const Duration window = std::min(kHolderQueryWindow, io_state_.io_timeout / 2);
   co_await sleep_until(io.get_environment(), io.get_deadline() - window);
   for (;;) {
     if (const EpochContext context(io, group_); context.members.is_serving) {
-      ReplicaFanOut fan_out(context, range);
+      ReplicaFanOut fan_out(context, layer.get_range());
       fan_out.get_header().flags |= kRequestTryLock;
       fan_out.send(context.members.all, Opcode::kProbe);
       const Status status = co_await fan_out;
@@ -165,17 +170,22 @@ Task<Status> LockedWriter::update_block(const IoContext& io, const BlockUpdate& 
                                         AdditionBatches::Member* leader) {
   GuardedOptional<WriteOrder::Entry> order_entry(writes_.mutex);
   writes_.begin_shared_write(order_entry, update.range, group_.get_membership().epoch);
+  WriteLayer layer(io_state_.layer_view, update.range);
   Status conflict;
   TaskScope holder_query(io.get_environment());
-  holder_query.spawn(track_lock_holder(io, update.range, conflict));
-  const Status status = co_await run_update(io, update, leader);
+  holder_query.spawn(track_lock_holder(io, layer, conflict));
+  Status status = co_await run_update(io, update, leader, layer);
+  while (status.get_code() == ErrorCode::kStaleLayer) {
+    TWINBLOCK_CO_RETURN_IF_ERROR(layer.restart_write());
+    status = co_await run_update(io, update, leader, layer);
+  }
   if (status.get_code() != ErrorCode::kTimeout || conflict.get_code() != ErrorCode::kLockBusy)
     co_return status;
   co_return group_.make_timeout_error(conflict.get_message());
 }
 
 Task<Status> LockedWriter::run_update(const IoContext& io, const BlockUpdate& update,
-                                      AdditionBatches::Member* leader) {
+                                      AdditionBatches::Member* leader, WriteLayer& layer) {
   struct SentWrite {
     Version base_version;
     Version own_version;
@@ -183,6 +193,7 @@ Task<Status> LockedWriter::run_update(const IoContext& io, const BlockUpdate& up
   };
   std::optional<SentWrite> sent;  // A write whose lock was lost, and whose outcome is unknown.
   Environment& environment = io.get_environment();
+  const BlockRange range = layer.get_range();
   for (Duration backoff{};;) {
     if (backoff > kMinimumBackoff)
       co_await sleep_for(environment, environment.get_random().add_jitter(backoff));
@@ -192,15 +203,15 @@ Task<Status> LockedWriter::run_update(const IoContext& io, const BlockUpdate& up
     }
     if (!rollback_guard_.admits_io())
       TWINBLOCK_CO_RETURN_IF_ERROR(co_await rollback_guard_.verify_replicas(io));
-    const EpochContext context(io, group_);
+    const EpochContext context(io, group_, layer.get_number());
     if (!context.members.is_writable) {
-      const Status status = co_await wait_for_next_epoch(context, update.range);
+      const Status status = co_await wait_for_next_epoch(context, range);
       if (status.get_code() == ErrorCode::kStaleEpoch) continue;
       co_return status;
     }
 
     if (leader != nullptr) leader->select_batch();
-    BlockLock lock(*this, update.range, context.members.all);
+    BlockLock lock(*this, range, context.members.all);
     LockedRead read;
     Status status = co_await lock_and_read(context, lock, read);
     if (status.get_code() == ErrorCode::kLockBusy) {
@@ -208,11 +219,17 @@ Task<Status> LockedWriter::run_update(const IoContext& io, const BlockUpdate& up
       backoff = std::clamp(2 * backoff, kMinimumBackoff, kMaximumBackoff);
       continue;
     }
-    if (status.is_ok()) status = rollback_guard_.record_read(context, update.range.segment, {});
+    if (status.is_ok()) status = rollback_guard_.record_read(context, range.segment, {});
+    // L2 orders the write after the entry of its own layer, also if its content is inherited (S2).
+    const Version base_version = read.get_version();
+    const bool is_inherited = layer.get_number() != LayerNumber{0} &&
+                              (read.content.runs.empty() || is_unwritten(read.content.runs.front()));
+    if (status.is_ok() && is_inherited)
+      status = co_await reader_.add_inherited_blocks(context, range, ReadKind::kExact, read.content);
     if (status.get_code() == ErrorCode::kStaleEpoch || (status.is_ok() && !context.is_current())) continue;
     TWINBLOCK_CO_RETURN_IF_ERROR(status);
+    layer.record_round(context.members.epoch);
 
-    const Version base_version = read.get_version();
     const bool is_first_write = !sent;
     if (sent && base_version == sent->own_version && !read.content.runs.front().has_flag(kRunLost)) {
       if (read.content.runs.front().has_data() || sent->block.empty()) {
@@ -230,7 +247,7 @@ Task<Status> LockedWriter::run_update(const IoContext& io, const BlockUpdate& up
       sent = {base_version, {base_version.major, to_integer(read.token)}};  // L2
       TWINBLOCK_CO_RETURN_IF_ERROR(merge_update(update, read.content, sent->block));
       if (leader != nullptr) leader->apply_batch(sent->block);
-      if (is_redundant_zero_update(update, read.content)) {
+      if (!is_inherited && is_redundant_zero_update(update, read.content)) {
         if (!may_be_replaced_by_recovery(read.content, context.members.epoch)) co_return Status();
         // Adjacent blocks get the same version, so that they share a map entry.
         sent->own_version.minor = to_integer(make_token(context.members.epoch, 0));
@@ -238,13 +255,13 @@ Task<Status> LockedWriter::run_update(const IoContext& io, const BlockUpdate& up
       }
     }
 
-    VersionedWrite write(update.range, sent->block);
+    VersionedWrite write(range, sent->block);
     write.set_version(sent->own_version);
     do {
       if (!rollback_guard_.admits_io())
         TWINBLOCK_CO_RETURN_IF_ERROR(co_await rollback_guard_.verify_replicas(io));
-      const EpochContext write_context(io, group_);
-      status = co_await write_under_lock(write_context, lock, write);
+      const EpochContext write_context(io, group_, layer.get_number());
+      status = co_await write_under_lock(write_context, lock, write, layer);
     } while (status.get_code() == ErrorCode::kStaleEpoch);
     if (status.get_code() != ErrorCode::kLockNotHeld) co_return status;
     if (leader != nullptr) sent.reset();  // L10: the next write has another batch.
@@ -252,6 +269,7 @@ Task<Status> LockedWriter::run_update(const IoContext& io, const BlockUpdate& up
       mark_coverage("l9_write_disproved");
       sent.reset();
     }
+    if (!sent) layer.set_sent(false);
   }
 }
 

@@ -1,6 +1,8 @@
 #pragma once
 
 #include "client/io/attachment_io_state.h"
+#include "client/layers/layer_reader.h"
+#include "client/layers/write_layer.h"
 #include "client/mirror/addition_batches.h"
 #include "client/mirror/write_state.h"
 #include "client/queues/pending_unlocks.h"
@@ -11,7 +13,7 @@ namespace twinblock {
 class LockedWriter {
  public:
   LockedWriter(AttachmentIoState& io_state, MirrorGroup& group, RollbackGuard& rollback_guard,
-               WriteState& writes);
+               LayerReader& reader, WriteState& writes);
 
   // `leader` is null unless `update` allows gaps.
   Task<Status> update_block(const IoContext& io, const BlockUpdate& update, AdditionBatches::Member* leader);
@@ -22,15 +24,18 @@ class LockedWriter {
   class BlockLock;
   struct LockedRead;
 
-  Task<Status> run_update(const IoContext& io, const BlockUpdate& update, AdditionBatches::Member* leader);
-  Task<> track_lock_holder(const IoContext& io, BlockRange range, Status& conflict);
+  Task<Status> run_update(const IoContext& io, const BlockUpdate& update, AdditionBatches::Member* leader,
+                          WriteLayer& layer);
+  Task<> track_lock_holder(const IoContext& io, const WriteLayer& layer, Status& conflict);
   Task<Status> lock_and_read(const EpochContext& context, const BlockLock& lock, LockedRead& read);
-  Task<Status> write_under_lock(const EpochContext& context, BlockLock& lock, const VersionedWrite& write);
+  Task<Status> write_under_lock(const EpochContext& context, BlockLock& lock, const VersionedWrite& write,
+                                WriteLayer& layer);
   Task<> unlock_block(BlockUnlock unlock);
 
   AttachmentIoState& io_state_;
   MirrorGroup& group_;
   RollbackGuard& rollback_guard_;
+  LayerReader& reader_;
   WriteState& writes_;
   PendingUnlocks* queue_unlocks_;  // Null for a node without queues.
   size_t pending_unlock_count_ = 0;

@@ -173,14 +173,17 @@ class GroupDirectory {
 
 // Binds the fan-outs of an IO to one epoch (C3). Replica indexes are meaningful only within it.
 struct EpochContext {
-  EpochContext(const IoContext& io_context, MirrorGroup& mirror_group)
-      : io(io_context), group(mirror_group), members(mirror_group.get_membership()) {}
+  EpochContext(const IoContext& io_context, MirrorGroup& mirror_group,
+               std::optional<LayerNumber> layer = std::nullopt)
+      : io(io_context), group(mirror_group), members(mirror_group.get_membership()), live_layer(layer) {}
 
   bool is_current() const { return group.get_membership().epoch == members.epoch; }
 
   const IoContext& io;
   MirrorGroup& group;
   Membership members;
+  // S3: a replica with a newer one refuses the requests. Empty for a step that reads and writes no content.
+  std::optional<LayerNumber> live_layer;
 };
 
 }  // namespace twinblock

@@ -53,6 +53,11 @@ class RangeLockCache {
                  units_.upper_bound({range.segment.index, get_last_lock_unit(range)}));
   }
 
+  // For the layers below the live one.
+  void remove_locks_below(uint32_t segment_index) {
+    units_.erase(units_.begin(), units_.lower_bound({segment_index, 0}));
+  }
+
  private:
   boost::container::flat_set<std::pair<uint32_t, uint32_t>> units_;  // Segment index and unit index.
   uint32_t access_generation_ =

@@ -43,7 +43,7 @@ int choose_primary(const EpochContext& context, const BlockRange& range) {
   return primary;
 }
 
-ReplicaMask combine_masks(const ResolvedParts& parts, ReplicaMask ResolvedPart::* member) {
+ReplicaMask combine_masks(const ResolvedParts& parts, ReplicaMask ResolvedPart::*member) {
   ReplicaMask mask = 0;
   for (const ResolvedPart& part : parts) mask |= part.*member;
   return mask;
@@ -260,7 +260,7 @@ Task<Status> resolve_views(const EpochContext& context, BlockRange range, ReadKi
     co_return Status();
   }
   // An update may be acknowledged on its read, and an agent gives a syncing replica no settled version.
-  if (kind == ReadKind::kGrant) co_return co_await repair_for_read(context, range, views, parts, result);
+  if (kind != ReadKind::kProbed) co_return co_await repair_for_read(context, range, views, parts, result);
   if (context.io.get_requester().can_write) {
     const Status status = co_await repair_for_read(context, range, views, parts, result);
     if (status.get_code() != ErrorCode::kReservationConflict) co_return status;
@@ -278,20 +278,20 @@ Task<Status> read_blocks(const EpochContext& context, BlockRange range, ReadKind
     ReplicaFanOut fan_out(context, range, &views);
     if (kind == ReadKind::kGrant) fan_out.get_header().flags |= kRequestCountsAsGrant;
     fan_out.send(primary, Opcode::kRead, ReadMode::kData);
-    if (kind == ReadKind::kGrant || is_rule_enabled(ProtocolRule::kReadProbe)) {
+    if (kind != ReadKind::kProbed || is_rule_enabled(ProtocolRule::kReadProbe)) {
       fan_out.send(context.members.all & ~primary, Opcode::kRead,
-                   kind == ReadKind::kGrant || context.members.needs_exact_reads ? ReadMode::kMetadata
-                                                                                 : ReadMode::kUnsettled);
+                   kind != ReadKind::kProbed || context.members.needs_exact_reads ? ReadMode::kMetadata
+                                                                                  : ReadMode::kUnsettled);
     }
     TWINBLOCK_CO_RETURN_IF_ERROR(co_await fan_out);
   }
-  if (kind != ReadKind::kGrant && context.members.needs_exact_reads) [[unlikely]] {
+  if (kind == ReadKind::kProbed && context.members.needs_exact_reads) [[unlikely]] {
     // They still count as probes: a syncing replica that lacks a settled version needs no repair.
     for (ReplicaView& view : views)
       view.mode = view.mode == ReadMode::kData ? view.mode : ReadMode::kUnsettled;
   }
   Status status = co_await resolve_views(context, range, kind, views, result);
-  if (status.get_code() != ErrorCode::kNoSpace || kind == ReadKind::kGrant) [[likely]]
+  if (status.get_code() != ErrorCode::kNoSpace || kind != ReadKind::kProbed) [[likely]]
     co_return status;
   if (!context.io.get_requester().can_write) co_return status;  // The agent has tried C6.
   status = co_await read_without_space(context, range, result);

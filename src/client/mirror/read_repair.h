@@ -11,7 +11,8 @@ namespace twinblock {
 
 enum class ReadKind : uint8_t {
   kProbed,  // The other replicas report only their unsettled versions.
-  kGrant,   // Before a partial write: exact versions, and a grant for T6.
+  kExact,   // Exact versions, and no result without its repair (C6).
+  kGrant,   // Before a partial write: the same, and a grant for T6.
 };
 
 // Precondition: `range` has at most kMaxDataBlockCount blocks.

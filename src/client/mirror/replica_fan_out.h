@@ -12,8 +12,9 @@ namespace twinblock {
 constexpr uint32_t kMinLargeReadBlockCount = 16;
 
 // C1: requests to replicas of one epoch. Awaiting the fan-out yields success once all that were sent have
-// been answered, kStaleEpoch as soon as a newer record is known, or another error. It resends by itself after
-// a lost connection, kRetry (T6) or a temporary refusal. After a success it may be used for more requests.
+// been answered, kStaleEpoch as soon as a newer record is known, kStaleLayer once the attachment has adopted
+// a list that closes or removes its layer (S5), or another error. It resends by itself after a lost
+// connection, kRetry (T6) or a temporary refusal. After a success it may be used for more requests.
 //
 // Nothing is sent after the fan-out has failed or was destroyed. T6 depends on that.
 class ReplicaFanOut final : private Runnable, private MirrorGroup::Observer {
@@ -44,6 +45,8 @@ class ReplicaFanOut final : private Runnable, private MirrorGroup::Observer {
   ReplicaMask get_refused_mask() const { return refused_mask_; }
   // Includes the text with which a replica has refused a probe.
   const Status& get_last_refusal() const { return last_refusal_; }
+  // Whether the data of send_write() may be on the way to a replica.
+  bool has_sent_write() const { return has_sent_write_; }
   ReplicaMask get_superseded_mask() const { return superseded_mask_; }
 
   struct Awaiter {
@@ -93,6 +96,7 @@ class ReplicaFanOut final : private Runnable, private MirrorGroup::Observer {
   void handle_reply(ReplicaCall& call, const DataReply& reply);
   void handle_rejection(ReplicaCall& call, const DataReply& reply);
   void adopt_newer_record(const DataReply& reply);
+  void handle_stale_layer(const ReplicaCall& call, const DataReply& reply, Status refusal);
   static std::optional<LagKind> get_lag_kind(const ReplicaCall& call);
   void measure_reply(const ReplicaCall& call, TimePoint now);
   // Keeps the wait if it is the longest of the IO. `reply` is null if the replica has not answered.
@@ -127,6 +131,7 @@ class ReplicaFanOut final : private Runnable, private MirrorGroup::Observer {
   ReplicaMask granted_mask_ = 0;   // They have confirmed it.
   TimePoint renewal_time_;
   bool is_acquiring_space_ = false;
+  bool has_sent_write_ = false;
   bool is_waiting_for_epoch_ = false;
   Duration resend_delay_{};
   // Unset once a request has been sent later than the others, which makes their latencies incomparable.

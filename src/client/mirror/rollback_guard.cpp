@@ -343,7 +343,12 @@ Task<Result<bool>> RollbackGuard::check_block(const EpochContext& context, Known
   ReplicaViews views;
   ReplicaFanOut fan_out(context, expected.range, &views);
   fan_out.send(context.members.in_sync, Opcode::kRead, ReadMode::kMetadata);
-  TWINBLOCK_CO_RETURN_IF_ERROR(co_await fan_out);
+  const Status status = co_await fan_out;
+  if (status.get_code() == ErrorCode::kStaleLayer) {
+    block = {};  // A compaction has removed its layer.
+    co_return false;
+  }
+  TWINBLOCK_CO_RETURN_IF_ERROR(status);
   bool is_unchanged = true;
   for (ReplicaMask rest = context.members.in_sync; rest != 0; rest &= rest - 1) {
     const RunList& runs = views[std::countr_zero(rest)].content.runs;

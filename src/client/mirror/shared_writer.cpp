@@ -41,17 +41,24 @@ Status resolve_refused_write(const ReplicaFanOut& fan_out, const Membership& mem
 }  // namespace
 
 // With kRequestUnderRangeLock, fails with kLockNotHeld if the write has not taken effect and never will.
-Task<Status> SharedWriter::send_write(const IoContext& io, const VersionedWrite& write, uint8_t flags) {
+Task<Status> SharedWriter::send_write(const IoContext& io, const VersionedWrite& write, uint8_t flags,
+                                      WriteLayer& layer) {
   for (;;) {
     if (!rollback_guard_.admits_io())
       TWINBLOCK_CO_RETURN_IF_ERROR(co_await rollback_guard_.verify_replicas(io));
-    const EpochContext context(io, group_);
+    const EpochContext context(io, group_, layer.get_number());
+    if (layer.is_below_prepared_layer()) [[unlikely]] {
+      const Status status = co_await layer.confirm_layer(context);
+      if (status.get_code() == ErrorCode::kStaleEpoch) continue;
+      TWINBLOCK_CO_RETURN_IF_ERROR(status);
+    }
     const ReplicaMask all = context.members.all;
     ReplicaFanOut fan_out(context, write.range);
     fan_out.get_header().flags |= flags;
     fan_out.set_payload(to_span(write.runs), write.data);
     fan_out.send_write(Opcode::kWrite);
     Status status = co_await fan_out;
+    if (fan_out.has_sent_write()) layer.set_sent(true);
     if (status.is_ok() && fan_out.get_refused_mask() != 0) {
       mark_coverage("range_lock_revoked");
       writes_.remove_range_locks(write.range);
@@ -62,7 +69,10 @@ Task<Status> SharedWriter::send_write(const IoContext& io, const VersionedWrite&
     }
     if (status.is_ok() && flags == kRequestRangeLock &&
         select_replies(fan_out, all, kReplyRangeLock) == all) {
+      const uint32_t first_segment_index =
+          layer_view_.get_layers().move_to_layer(SegmentId{}, layer.get_number()).index;
       const std::lock_guard lock(writes_.mutex);
+      writes_.range_locks.remove_locks_below(first_segment_index);
       writes_.range_locks.add_lock(write.range, write.runs.front().version.get_token(),
                                    io.get_access_generation());
     }
@@ -83,25 +93,34 @@ bool SharedWriter::take_reserved_token(const IoContext& io, const BlockRange& ra
 }
 
 Task<Status> SharedWriter::write_blocks(const IoContext& io, BlockRange range, ByteSpan data) {
-  VersionedWrite write(range, data);
+  WriteLayer layer(layer_view_, range);
+  VersionedWrite write(layer.get_range(), data);
   GuardedOptional<WriteOrder::Entry> order_entry(writes_.mutex);
   writes_.begin_shared_write(order_entry, range, group_.get_membership().epoch);
   Status status = ErrorCode::kLockNotHeld;
-  if (GuardedOptional<RangeLockCache::TokenUse> use(writes_.mutex); take_reserved_token(io, range, use)) {
+  if (GuardedOptional<RangeLockCache::TokenUse> use(writes_.mutex);
+      !layer.is_below_prepared_layer() && take_reserved_token(io, write.range, use)) {
     mark_coverage("range_locked_write");
     write.set_version(make_range_locked_version(use->token, io.get_requester().attachment_id));
-    status = co_await send_write(io, write, kRequestUnderRangeLock);
+    status = co_await send_write(io, write, kRequestUnderRangeLock, layer);
   }
-  while (status.get_code() == ErrorCode::kLockNotHeld) {
-    const Result<TokenGrant> grant = co_await tokens_.acquire_token(io, range);
-    if (!grant.is_ok()) co_return grant.get_status();
+  while (status.get_code() == ErrorCode::kLockNotHeld || status.get_code() == ErrorCode::kStaleLayer) {
+    if (status.get_code() == ErrorCode::kStaleLayer) {
+      TWINBLOCK_CO_RETURN_IF_ERROR(layer.restart_write());
+      write.range = layer.get_range();
+    }
+    layer.set_sent(false);
+    const Result<TokenGrant> grant = co_await tokens_.acquire_token(io, write.range);
+    status = grant.get_status();
+    if (!grant.is_ok()) continue;
+    layer.record_round(get_token_epoch(grant->token));
     // A superseded write is never sent, so no target would tell that a reservation has aborted it.
     if (io.get_access_generation() != io.get_requester().access_generation)
       co_return ErrorCode::kReservationConflict;
     if ((grant->reply_flags & kReplySuperseded) != 0) co_return Status();  // T7
     write.set_version(make_version(grant->token, grant->is_unique ? kOwnTokenMinor : 0));
-    status =
-        co_await send_write(io, write, (grant->reply_flags & kReplyRangeLock) != 0 ? kRequestRangeLock : 0);
+    status = co_await send_write(io, write,
+                                 (grant->reply_flags & kReplyRangeLock) != 0 ? kRequestRangeLock : 0, layer);
     const Membership& members = group_.get_membership();
     if ((grant->reply_flags & kReplyLeader) != 0 && members.is_serving)
       group_.get_replica(members.get_lock_owner()).connection->flush_settles();

@@ -92,7 +92,7 @@ Task<> TokenSource::run_round() {
   const IoContext io(io_state_.requester, io_state_.clock,
                      io_state_.clock.observe_time() + io_state_.io_timeout);
   while (!requests.empty()) {
-    const EpochContext context(io, group_);
+    const EpochContext context(io, group_, io_state_.layer_view.get_layers().get_layer(range.segment));
     const Result<TokenGrant> token = co_await request_token(context, range, requests.size());
     if (token.get_code() == ErrorCode::kStaleEpoch) continue;
     for (uint64_t index = 0; !requests.empty(); requests.pop_front(), ++index) {

@@ -20,7 +20,8 @@ class TokenSource final : private Runnable {
   TokenSource(AttachmentIoState& io_state, MirrorGroup& group, WriteState* writes)
       : io_state_(io_state), group_(group), writes_(writes) {}
 
-  // Returns a token that was issued after this call, and confirmed by every replica (C1).
+  // Returns a token that was issued after this call, and confirmed by every replica (C1). The round is
+  // for the layer of `range` (S4).
   Task<Result<TokenGrant>> acquire_token(const IoContext& io, BlockRange range);
 
  private:

@@ -39,6 +39,7 @@ class SharedAttachment {
   const AttachOptions options;
   const AttachmentId id;
   WrittenBlockCache written_blocks{true};
+  SharedLayerList layers;
   VolumeLimits::Rates rates{true};
 
  private:

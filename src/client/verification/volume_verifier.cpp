@@ -20,7 +20,9 @@ constexpr Duration kMinimumRecheckDelay = 1ms;
 
 bool is_intact(const BlockRun& run) { return !run.has_flag(kRunDamaged) && !run.has_flag(kRunSuspect); }
 
-bool has_same_bytes(const ViewScanner::State& left, const ViewScanner::State& right) {
+bool has_same_bytes(const ViewScanner::State& left, const ViewScanner::State& right, LayerNumber layer) {
+  // Above layer 0, zeros hide the lower layers, and a gap does not (S2).
+  if (layer != LayerNumber{0} && is_unwritten(left.run) != is_unwritten(right.run)) return false;
   if (left.run.has_flag(kRunLost) != right.run.has_flag(kRunLost)) return false;
   if (left.data.size() == right.data.size()) {
     return left.data.empty() || std::memcmp(left.data.data(), right.data.data(), kBlockSize) == 0;
@@ -34,6 +36,7 @@ std::string_view describe_content(const BlockRun& run) {
   if (run.has_flag(kRunTorn)) return "torn";
   if (run.has_flag(kRunDamaged)) return "damaged";
   if (run.has_flag(kRunLost)) return "lost";
+  if (run.has_flag(kRunUnwritten)) return "unwritten";
   return run.has_flag(kRunZero) ? "zeros" : "data";
 }
 
@@ -49,7 +52,7 @@ ReplicaMask select_complete_copies(const Membership& members) {
 
 // The states of the copies in one part of a range.
 struct PartSummary {
-  PartSummary(const ViewScanner& scanner, ReplicaMask copies)
+  PartSummary(const ViewScanner& scanner, ReplicaMask copies, LayerNumber layer)
       : highest(scanner.get_state(std::countr_zero(copies)).run), lowest(highest) {
     const int first_index = std::countr_zero(copies);
     for (; copies != 0; copies &= copies - 1) {
@@ -60,7 +63,7 @@ struct PartSummary {
       is_unsettled |= state.run.has_flag(kRunUnsettled);
       has_data |= state.run.has_data();
       is_identical &= is_intact(state.run) &&
-                      (index == first_index || has_same_bytes(state, scanner.get_state(first_index)));
+                      (index == first_index || has_same_bytes(state, scanner.get_state(first_index), layer));
     }
   }
 
@@ -90,10 +93,11 @@ class VolumeVerifier {
       : environment_(environment),
         mirror_(mirror),
         layout_(topology.volume().volume()),
-        block_count_(topology.volume().volume().size_bytes() / kBlockSize),
         copy_count_(topology.volume().volume().copy_count()),
-        remaining_ranges_(layout_.locate_segment_ranges(0, block_count_)),
+        remaining_ranges_(layout_.repeat_in_all_layers(
+            layout_.locate_segment_ranges(0, topology.volume().volume().size_bytes() / kBlockSize))),
         on_progress_(std::move(on_progress)) {
+    for (const BlockRange& range : remaining_ranges_) block_count_ += range.block_count;
     report_.lost_blocks = LostBlockSet(layout_);
     for (const pb::GroupRecord& record : topology.groups()) mirror.update_group(record);
   }
@@ -109,12 +113,23 @@ class VolumeVerifier {
   }
 
  private:
+  LayerNumber get_layer(const BlockRange& range) const {
+    return layout_.get_layers().get_layer(range.segment);
+  }
+
+  // A compaction has emptied and removed the layer, or a cut is still preparing it (S6).
+  bool is_layer_absent(const BlockRange& range, ErrorCode code) const {
+    return code == ErrorCode::kStaleLayer ||
+           (code == ErrorCode::kOutOfRange && get_layer(range) == layout_.get_layers().get_prepared_layer());
+  }
+
   Task<> run_worker() {
     while (!remaining_ranges_.empty() && failure_.is_ok()) {
       BlockRange rest = remaining_ranges_.back();
       remaining_ranges_.pop_back();
       while (rest.block_count > 0 && failure_.is_ok()) {
-        const Result<uint32_t> verified_count = co_await verify_prefix(rest);
+        Result<uint32_t> verified_count = co_await verify_prefix(rest);
+        if (is_layer_absent(rest, verified_count.get_code())) verified_count = rest.block_count;
         if (!verified_count.is_ok()) {
           failure_ = verified_count.get_status();
           co_return;
@@ -140,7 +155,7 @@ class VolumeVerifier {
     const ReplicaMask complete_copies = select_complete_copies(snapshot.members);
     if (std::cmp_less(std::popcount(copies), copy_count_)) incomplete_groups_.insert(range.segment.group_id);
     for (ViewScanner scanner(snapshot.views, snapshot.members, snapshot.range); scanner.advance();) {
-      PartSummary part(scanner, copies);
+      PartSummary part(scanner, copies, get_layer(range));
       const BlockRange blocks{range.segment, part.highest.first_block, part.highest.block_count};
       if (part.has_data) report_.compared_block_count += blocks.block_count;
       if (is_lost(snapshot, scanner) || part.highest.has_flag(kRunDamaged)) {
@@ -149,7 +164,7 @@ class VolumeVerifier {
       }
       if (!part.is_identical && copies != complete_copies) {
         incomplete_groups_.insert(range.segment.group_id);
-        part = PartSummary(scanner, complete_copies);
+        part = PartSummary(scanner, complete_copies, get_layer(range));
       }
       if (part.is_identical) continue;
       if (part.has_lagging_copy()) {
@@ -172,7 +187,7 @@ class VolumeVerifier {
       bool must_wait = false;
       for (ViewScanner scanner(snapshot.views, snapshot.members, snapshot.range);
            !must_wait && scanner.advance();) {
-        const PartSummary part(scanner, select_complete_copies(snapshot.members));
+        const PartSummary part(scanner, select_complete_copies(snapshot.members), get_layer(range));
         const bool has_caught_up = part.has_lagging_copy() && part.lowest.version >= expected_version;
         if (!part.is_identical && !has_caught_up) {
           must_wait = part.has_lagging_copy() && part.is_unsettled && environment_.get_time() < grace_end;
@@ -201,6 +216,8 @@ class VolumeVerifier {
                       has_replica(snapshot.members.in_sync, index) ? "" : " (syncing)", describe_content(run),
                       run.version.major, run.version.minor, run.checksum));
     }
+    if (layout_.get_layers().is_layered())
+      copies.push_back(fmt::format("in layer {}", to_integer(get_layer(snapshot.range))));
     report_.differences.push_back(
         {layout_.get_volume_block(snapshot.range.segment, part.first_block) * kBlockSize, part.block_count,
          fmt::format("{}", fmt::join(copies, "; "))});
@@ -209,7 +226,7 @@ class VolumeVerifier {
   Environment& environment_;
   MirrorClient& mirror_;
   VolumeLayout layout_;
-  uint64_t block_count_;
+  uint64_t block_count_ = 0;  // Of all layers.
   uint32_t copy_count_;
   uint64_t verified_block_count_ = 0;
   std::vector<BlockRange> remaining_ranges_;

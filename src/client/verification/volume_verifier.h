@@ -31,9 +31,9 @@ struct VerificationReport {
   std::vector<VolumeDifference> differences;
 };
 
-// Reads the data of every copy, without an attachment, and repairs nothing. A write in flight is not a
-// difference. Fails if a replica cannot be read. Requires an administrator's credential.
-// `topology` is the reply to show_volume. `on_progress`, if set, receives the completed fraction.
+// Reads the data of every copy in every layer, without an attachment, and repairs nothing. A write in flight
+// is not a difference. Fails if a replica cannot be read. Requires an administrator's credential. `topology`
+// is the reply to show_volume. `on_progress`, if set, receives the completed fraction.
 Task<Result<VerificationReport>> verify_volume(Environment& environment, Network& data_network,
                                                pb::AdminReply topology,
                                                std::function<void(double)> on_progress = {});

@@ -9,6 +9,8 @@ namespace {
 pb::VolumeRecord replace_layout(pb::VolumeRecord volume, const pb::ReplicaLayout& layout) {
   volume.set_size_bytes(layout.size_bytes());
   *volume.mutable_extents() = layout.extents();
+  volume.clear_layers();
+  if (layout.has_layers()) *volume.mutable_layers() = layout.layers();
   return volume;
 }
 
@@ -165,8 +167,7 @@ bool has_unused_history(const pb::VolumeRecord& volume, const UnusedHistories& u
 std::map<SegmentId, uint32_t> list_set_aside_segments(const ShardInventories& shards) {
   std::map<SegmentId, uint32_t> block_counts;
   const auto add_segments = [&](const pb::VolumeRecord& volume) {
-    const VolumeLayout layout(volume);
-    for (const BlockRange& range : layout.locate_segment_ranges(0, layout.get_block_count()))
+    for (const BlockRange& range : VolumeLayout(volume).list_all_segments())
       block_counts[range.segment] = std::max(block_counts[range.segment], range.block_count);
   };
   for (const auto& [id, shard] : shards) {

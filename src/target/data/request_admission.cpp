@@ -33,6 +33,9 @@ Status check_range(const RequestHeader& header, VolumeTable& volumes) {
   if (!has_block_range(header) || header.opcode == Opcode::kSettle) return {};
   const BlockRange& range = header.range;
   if (range.get_end_block() <= volumes.get_block_count(range.segment)) return {};
+  // S3. A cleanup needs no segment, and frees what the replica still holds for the sender.
+  if (volumes.is_in_removed_layer(range.segment))
+    return get_required_access(header) == Access::kNone ? ErrorCode::kOk : ErrorCode::kStaleLayer;
   return make_error(ErrorCode::kOutOfRange, "volume {} has no blocks [{}, {}) in segment {} of group {}",
                     to_integer(range.segment.get_volume_id()), range.first_block, range.get_end_block(),
                     range.segment.index, to_integer(range.segment.group_id));
@@ -145,6 +148,11 @@ Status admit_attachment(ShardContext& shard, const DataPeer& peer, const Request
       [[unlikely]]
     return make_error(ErrorCode::kMiscompare,
                       "a node has attached the volume since the check of this resend");
+  if (attachment->is_layered || get_live_layer(header) != LayerNumber{0}) [[unlikely]] {
+    LayerAdmission& layers = shard.volumes.get_layer_admission(attachment->volume_id);
+    TWINBLOCK_RETURN_IF_ERROR(
+        layers.admit_request(header, attachment->can_write, replica.get_drive().get_store()));
+  }
   return check_range(header, shard.volumes);
 }
 

@@ -9,11 +9,12 @@ namespace {
 Status validate_write(const DataRequest& request) {
   // Only a repair may carry a state that exists on another replica but that no writer creates.
   const bool is_repair = request.header.opcode == Opcode::kRepairWrite;
-  const uint32_t allowed_flags = kRunZero | kRunUnsettled | (is_repair ? kRunLost : 0);
+  const uint32_t allowed_flags = kRunZero | kRunUnsettled | (is_repair ? kRunLost | kRunUnwritten : 0);
   if (request.runs.empty()) return {ErrorCode::kInvalidArgument, "write has no runs"};
   for (const BlockRun& run : request.runs) {
     const uint32_t flags = run.flags;
-    if ((flags & ~allowed_flags) != 0)
+    if ((flags & ~allowed_flags) != 0 ||
+        (run.has_flag(kRunUnwritten) && (flags & (kRunZero | kRunLost)) != kRunZero))
       return make_error(ErrorCode::kInvalidArgument, "write has run flags {:#x}", flags);
   }
   return verify_run_data(to_span(request.runs), request.data);
@@ -32,7 +33,8 @@ Status validate_request(const DataRequest& request) {
     return make_error(ErrorCode::kInvalidArgument, "unknown opcode {} or read_mode {}",
                       to_integer(header.opcode), to_integer(header.read_mode));
   }
-  if (header.reserved_fields != ReservedRequestFields{.io_class = header.reserved_fields.io_class}) {
+  if (header.reserved_fields != ReservedRequestFields{.layer_id = to_integer(get_live_layer(header)),
+                                                      .io_class = header.reserved_fields.io_class}) {
     return {ErrorCode::kUnsupportedVersion, "the request sets a reserved field; upgrade this target"};
   }
   if (has_block_range(header) &&

@@ -63,6 +63,13 @@ class BlockAcceptor {
     return is_restored_block(state) || (is_old && !has_earlier_writer_());
   }
 
+  // Above layer 0, the previous content of a block without any version is that of the lower layers (S2).
+  bool may_inherit_blocks(const SegmentId& segment, const BlockRun& state,
+                          const std::vector<VersionTable::Candidate>& candidates) const {
+    return is_lost(state) && (context_.get_gap_flags(segment) & kRunUnwritten) != 0 &&
+           std::ranges::all_of(candidates, &VersionTable::Candidate::is_dropped);
+  }
+
   void add_to_list(LostRangeList& ranges, const SegmentId& segment, const BlockRun& run) const {
     const VolumeCatalog& volumes = context_.agent.volumes;
     if (const VolumeLayout* layout = volumes.find_layout(volume_id_)) {
@@ -91,17 +98,29 @@ class BlockAcceptor {
       VersionTable table(holders);
       TWINBLOCK_CO_RETURN_IF_ERROR(co_await table.load_rows(range.segment, selected_runs));
       std::map<size_t, RunList> runs_by_column;
+      RunList gaps;
       for (const VersionTable::Row& row : table.get_rows()) {
         const std::vector<VersionTable::Candidate> candidates = table.list_candidates(row);
         // A higher version is an overwrite that has not reached this replica yet.
         const auto best = std::ranges::find_if(candidates, [&](const VersionTable::Candidate& candidate) {
           return !candidate.is_dropped && candidate.run.version <= get_accepted_version(row.selected_run);
         });
-        if (best == candidates.end()) {
-          lost_runs.push_back(row.selected_run);
-        } else {
+        if (best != candidates.end()) {
           runs_by_column[best->column_index].push_back(best->run);
+        } else if (may_inherit_blocks(range.segment, row.selected_run, candidates)) {
+          gaps.push_back({.first_block = row.selected_run.first_block,
+                          .block_count = row.selected_run.block_count,
+                          .flags = kRunZero});
+        } else {
+          lost_runs.push_back(row.selected_run);
         }
+      }
+      for (RunSpan rest = to_span(gaps); !rest.empty();) {
+        const RunSpan batch = rest.first(std::min<size_t>(rest.size(), kMaxRunCount));
+        rest = rest.subspan(batch.size());
+        TWINBLOCK_CO_RETURN_IF_ERROR(co_await store_accepted_runs(to_span(states.runs),
+                                                                  get_covering_range(range.segment, batch),
+                                                                  {.runs = {batch.begin(), batch.end()}}));
       }
       for (const auto& [column_index, runs] : runs_by_column) {
         TWINBLOCK_CO_RETURN_IF_ERROR(co_await table.transfer_runs(
@@ -122,6 +141,7 @@ class BlockAcceptor {
     mark_coverage("unproven_block_accepted");
     RunCursor cursor(states);
     for (BlockRun& run : content.runs) {
+      if (run.version <= kUnwrittenVersion) run.flags |= context_.get_gap_flags(range.segment);
       run.version = get_accepted_version(cursor.get_run(run.first_block, run.get_end_block()));
       run.flags |= kRunUnsettled;
     }

@@ -37,7 +37,7 @@ Task<Status> roll_back_block(ReplicaContext& context, BlockRange block) {
   });
   if (previous == versions->begin() || previous == versions->end()) co_return Status();
   BlockRun run = previous->runs.front();
-  if ((run.flags & ~(kRunZero | kRunUnsettled)) != 0) co_return Status();
+  if ((run.get_state_flags() & ~(kRunZero | kRunUnsettled)) != 0) co_return Status();
   // A version above another may be one that an earlier rejoin has replaced.
   if (previous + 1 != versions->end()) run.flags |= kRunUnsettled;
   // R12: the salvage may still mark the block as lost.

@@ -75,7 +75,7 @@ Task<Status> exchange_window(ReplicaContext& context, SegmentId segment, RunSpan
 
 // A syncing replica may still receive a lost mark for content from before its join.
 bool is_overwritten(const pb::Replica& replica, const BlockRun& run) {
-  return (run.flags & ~kRunZero) == 0 &&
+  return (run.get_state_flags() & ~kRunZero) == 0 &&
          (is_in_sync(replica) || get_creation_epoch(run.version) >= Epoch{replica.join_epoch()});
 }
 

@@ -15,7 +15,7 @@ using NewerBlockCounts = std::array<std::array<uint64_t, kMaxReplicaCount>, kMax
 // R11: if the full replica fails during the rejoin, a salvage must be able to keep each hidden version. No
 // fence has followed a write of this epoch.
 bool may_hide_run(const ReplicaContext& context, const BlockRun& run) {
-  return (run.flags & ~(kRunZero | kRunUnsettled)) == 0 &&
+  return (run.get_state_flags() & ~(kRunZero | kRunUnsettled)) == 0 &&
          (!run.has_flag(kRunUnsettled) || Epoch{run.applied_epoch} == context.get_epoch());
 }
 

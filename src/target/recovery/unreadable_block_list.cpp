@@ -99,7 +99,7 @@ pb::UnreadableBlocks UnreadableBlockList::make_report(const VolumeCatalog& volum
   for (const auto& [block, entry] : blocks_) {
     const VolumeId volume_id = block.segment.get_volume_id();
     const VolumeLayout* layout = volumes.find_layout(volume_id);
-    if (layout == nullptr || entry.awaits_space) continue;
+    if (layout == nullptr || entry.awaits_space || volumes.is_in_removed_layer(block.segment)) continue;
     // The manager derives the health of each volume from the ranges.
     if (listed_volume_ids.insert(volume_id).second || report.block_count() < kMaxReportedUnreadableBlockCount)
       ranges.add_blocks(block, *layout, volumes.get_size_bytes(volume_id) / kBlockSize);

@@ -11,10 +11,6 @@ namespace {
 // Bounds the space that the versions of one table take before their lost marks free any.
 constexpr size_t kMaxRowCount = kMaxDataBlockCount;
 
-BlockRange get_covering_range(const SegmentId& segment, RunSpan runs) {
-  return {segment, runs.front().first_block, runs.back().get_end_block() - runs.front().first_block};
-}
-
 Task<Result<RunBuffer>> read_remote_namespace(ReplicaContext& context, int index, BlockRange range,
                                               ReadMode mode) {
   if (!context.group.replicas(index).has_version_layers()) {

@@ -78,15 +78,17 @@ Task<Result<RunList>> WriteReverter::select_blocks(BlockRange& range,
     RunBuffer content;
     const Status status = co_await context_.store.read(block, ReadMode::kMetadata, content);
     const BlockRun local = get_block_state(content, block.first_block);
-    if (!status.is_ok() || (local.flags & ~kRunUnsettled) != kRunZero || local.version >= run.version) {
+    if (!status.is_ok() || (local.get_state_flags() & ~kRunUnsettled) != kRunZero ||
+        local.version >= run.version) {
       refused_blocks_.erase(block);
       continue;
     }
+    const uint32_t flags = is_unwritten(local) ? context_.get_gap_flags(range.segment) : uint32_t{kRunZero};
     // No token has the counter 0.
     zero_runs.push_back({.first_block = block.first_block,
                          .block_count = 1,
                          .version = {run.version.major, to_integer(make_token(context_.get_epoch(), 0))},
-                         .flags = kRunZero | kRunUnsettled});
+                         .flags = flags | kRunUnsettled});
   }
   co_return zero_runs;
 }

@@ -7,8 +7,14 @@
 namespace twinblock {
 namespace {
 
-TEST(LostBlockSetTest, VisitsExactlyTheLostBlocksInMaximalAscendingRanges) {
+class LostBlockSetTest : public testing::TestWithParam<uint32_t> {};
+
+INSTANTIATE_TEST_SUITE_P(LayerCounts, LostBlockSetTest, testing::Values(1, 2));
+
+TEST_P(LostBlockSetTest, VisitsExactlyTheLostBlocksInMaximalAscendingRanges) {
   pb::VolumeRecord volume;
+  volume.mutable_layers()->set_segment_stride(kMinSegmentStride);
+  for (uint32_t layer = 0; layer < GetParam(); ++layer) volume.mutable_layers()->add_layer_numbers(layer);
   for (const uint32_t group_count : {3, 1, 2}) {
     pb::VolumeExtent& extent = *volume.add_extents();
     extent.set_column_block_count(5 * kStripeUnitBlockCount);
@@ -19,7 +25,7 @@ TEST(LostBlockSetTest, VisitsExactlyTheLostBlocksInMaximalAscendingRanges) {
   for (int iteration = 0; iteration < 200; ++iteration) {
     LostBlockSet lost_blocks(layout);
     std::vector<bool> expected_blocks(layout.get_block_count());
-    for (const BlockRange& segment : layout.locate_segment_ranges(0, layout.get_block_count())) {
+    for (const BlockRange& segment : layout.list_all_segments()) {
       for (BlockRange run{segment.segment, 0, 0}; run.get_end_block() < segment.block_count;) {
         run.first_block = run.get_end_block();
         run.block_count = 1 + random.draw_below(segment.block_count - run.first_block);

@@ -39,8 +39,11 @@ TEST_F(TargetTest, AnswersInTheHighestVersionThatTheClientAccepts) {
 
 TEST_F(TargetTest, RefusesReservedFieldsExceptTheIoClass) {
   RawRequest request = make_write(0, {1, 1}, 'a');
-  for (const ReservedRequestFields& fields : std::initializer_list<ReservedRequestFields>{
-           {.layer_id = 1}, {.range_lock_holder_id = 1}, {.atomic_block_count = 1}, {.extended_flags = 1}}) {
+  for (const ReservedRequestFields& fields :
+       std::initializer_list<ReservedRequestFields>{{.layer_id = uint64_t{1} << 32},
+                                                    {.range_lock_holder_id = 1},
+                                                    {.atomic_block_count = 1},
+                                                    {.extended_flags = 1}}) {
     request.header.reserved_fields = fields;
     EXPECT_EQ(get_code(0, request), ErrorCode::kUnsupportedVersion);
   }

@@ -85,6 +85,14 @@ TEST_F(FullDriveReadTest, RevertsARefusedWriteOnceNoWriterIsAttached) {
   EXPECT_EQ(call(0, request).header.code, ErrorCode::kNoSpace);
 }
 
+TEST_F(FullDriveReadTest, RevertsARefusedWriteAboveLayer0ToAnUnwrittenBlock) {
+  add_live_layer();
+  write({1}, make_write(0, take_version(), 'n'), false);
+  fence_writers();
+  request_fence_repair();
+  EXPECT_EQ(read_block(1, 0), "inherited");
+}
+
 TEST_F(FullDriveReadTest, RevertsNoWriteThatBothReplicasHave) {
   write({0, 1}, make_write(0, take_version(), 'n'), false);
   fence_writers();
