@@ -530,13 +530,13 @@ TEST_F(ClientTest, NegotiatesTheProtocolVersionOnEachConnectionWithoutARoundTrip
   Client& client = attach(kExclusive);
   for (const Target& target : targets_) fabric_.reset_connections(client.process, target.process);
   simulation_.run_for(3s);
-  for (const uint8_t expected_version : {2, 3}) {
+  for (const auto& [expected_version, reply_version] : {std::pair(2, 3), {3, 4}, {4, 4}}) {
     requests_.clear();
     ASSERT_EQ(write_bytes(client, 0, make_bytes(1)), ErrorCode::kOk);
     EXPECT_EQ(requests_.size() - count_requests(Opcode::kSettle), 2);
     for (const SentRequest& request : requests_) {
       EXPECT_EQ(request.header.protocol_version, expected_version);
-      EXPECT_EQ(get_reply_version(request.header), 3);
+      EXPECT_EQ(get_reply_version(request.header), reply_version);
     }
   }
 }
