@@ -25,6 +25,17 @@ std::vector<std::string> format_endpoints(const pb::ExportDescription& descripti
   return endpoints;
 }
 
+// A read-only attachment can have a writer beside it too.
+void warn_of_page_cache(const pb::ExportDescription& description) {
+  const bool has_kernel_device = !description.device_path().empty() || !description.nvme_address().empty();
+  if (!has_kernel_device || description.mode() == pb::ATTACHMENT_MODE_EXCLUSIVE) return;
+  fmt::print(stderr,
+             "note: other nodes can write to volume {}, so open its device with O_DIRECT. Buffered IO "
+             "returns old data from this node's page cache{}\n",
+             description.volume_name(),
+             description.mode() == pb::ATTACHMENT_MODE_SHARED ? ", and can undo their writes" : "");
+}
+
 const char* get_state_name(const pb::ExportDescription& description) {
   if (!description.failure().empty()) return "failed";
   return description.is_resuming() ? "resuming" : "ok";
@@ -88,6 +99,7 @@ std::string format_endpoint_list(const GlobalOptions& global, const pb::DaemonRe
 }
 
 void print_endpoints(const GlobalOptions& global, const pb::DaemonReply& reply) {
+  for (const pb::ExportDescription& description : reply.exports()) warn_of_page_cache(description);
   std::fputs(format_endpoint_list(global, reply).c_str(), stdout);
 }
 

@@ -163,6 +163,13 @@ def test_frontend_option_of_serve_is_the_default_for_attach(cluster):
     assert "subsystem_nqn" in export and "nbd_socket" not in export
 
 
+@pytest.mark.parametrize("mode", ["exclusive", "shared", "read-only"])
+def test_attach_names_direct_io_for_a_device_that_other_nodes_can_write(cluster, mode):
+    result = Daemon(cluster).run("attach", cluster.create_volume("volume"), mode=mode, frontend="nvme-tcp")
+    assert ("O_DIRECT" in result.stderr) == (mode != "exclusive")
+    assert result.stdout.startswith("nvme connect") and result.stdout.count("\n") == 1
+
+
 def test_export_for_remote_nvme_hosts_fails_after_a_reboot(cluster):
     daemon = Daemon(cluster)
     for frontend in ("nvme-tcp", "nbd"):
