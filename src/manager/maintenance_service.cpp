@@ -12,8 +12,10 @@
 #include "manager/groups/omitted_data.h"
 #include "manager/groups/replica_trust.h"
 #include "manager/groups/unreadable_blocks.h"
+#include "manager/health/drive_erasure.h"
 #include "manager/placement/stripe_positions.h"
 #include "manager/volumes/node_service.h"
+#include "protocol/erasure_messages.h"
 #include "protocol/group_record.h"
 #include "protocol/names.h"
 #include "protocol/status_states.h"
@@ -226,6 +228,8 @@ Task<Result<pb::AdminReply>> MaintenanceService::change_target(pb::ChangeTarget 
         fmt::format("{} drives of target {} accept replicas again", drives->size(), request.target_name());
   } else if (request.action() == pb::TARGET_ACTION_REMOVE) {
     message = remove_drives(request, *drives);
+  } else if (request.action() == pb::TARGET_ACTION_ERASE) {
+    message = co_await erase_drives(state_, outbox_, *drives, request.is_assumed_lost());
   }
   if (!message.is_ok()) co_return message.get_status();
   spdlog::info("{}", *message);
@@ -394,6 +398,9 @@ Result<std::string> MaintenanceService::remove_drives(const pb::ChangeTarget& re
                       target.get_name(),
                       is_whole_target ? "stop it first" : "reload or restart it without the drive first");
   }
+  const bool is_erased =
+      std::ranges::all_of(drives, [](const Drive* drive) { return drive->stored->is_erased(); });
+  const std::string remark = is_erased ? "" : fmt::format("; {}", kRemainingDataRemark);
   for (Drive* drive : drives) {
     // Only empty groups can still name the drive. They get a new epoch when a target is up.
     for (const auto& [id, group] : drive->groups) {
@@ -410,9 +417,10 @@ Result<std::string> MaintenanceService::remove_drives(const pb::ChangeTarget& re
   state_.should_wake_incomplete_groups = true;
   if (is_whole_target) {
     state_.remove_target(target);
-    return fmt::format("target {} is removed", request.target_name());
+    return fmt::format("target {} is removed{}", request.target_name(), remark);
   }
-  return fmt::format("drive {} of target {} is removed", quote_text(request.drive()), request.target_name());
+  return fmt::format("drive {} of target {} is removed{}", quote_text(request.drive()), request.target_name(),
+                     remark);
 }
 
 pb::AdminReply MaintenanceService::start_rebalance() {

@@ -4,14 +4,15 @@
 
 #include "manager/groups/replica_mover.h"
 #include "manager/health/failure_detector.h"
+#include "manager/outbox.h"
 #include "manager/state/cluster_state.h"
 
 namespace twinblock::manager {
 
 class MaintenanceService {
  public:
-  MaintenanceService(ClusterState& state, Placement& placement, FailureDetector& detector)
-      : state_(state), mover_(state, placement), detector_(detector) {}
+  MaintenanceService(ClusterState& state, Placement& placement, FailureDetector& detector, Outbox& outbox)
+      : state_(state), mover_(state, placement), detector_(detector), outbox_(outbox) {}
 
   Task<Result<pb::AdminReply>> change_target(pb::ChangeTarget request, CommandExecution execution);
   // Adds what `target restart` needs to know of each target.
@@ -36,6 +37,7 @@ class MaintenanceService {
   ClusterState& state_;
   ReplicaMover mover_;
   FailureDetector& detector_;
+  Outbox& outbox_;
 };
 
 // Fails if the command is resumed, and first ran on other drives or incarnations.

@@ -36,6 +36,7 @@ class ManagerSession final : public ManagerReporter, private ManagerConnection::
 
   pb::TargetUpdateResult& get_pending_result() override;
   void request_heartbeat() override;
+  void request_registration() override { shard_.environment.schedule_when_idle(registration_sender_); }
 
  private:
   // A volume state whose confirmation waits for the IO that these replicas admitted before it.
@@ -97,6 +98,9 @@ class ManagerSession final : public ManagerReporter, private ManagerConnection::
   uint32_t busy_percent_ = 0;
   Callback result_sender_;
   Callback heartbeat_sender_;
+  Callback registration_sender_{[this] {
+    if (is_registered()) send_registration();
+  }};
   std::map<const TargetDrive*, VolumeUsageReporter> usage_reporters_;
   std::unique_ptr<ManagerConnection> connection_;
   DeletionRecords deletion_records_{shard_.environment, drives_};

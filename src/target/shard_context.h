@@ -20,6 +20,7 @@ class ManagerReporter {
   // The confirmations that the next TargetUpdateResult carries.
   virtual pb::TargetUpdateResult& get_pending_result() = 0;
   virtual void request_heartbeat() = 0;
+  virtual void request_registration() = 0;
 };
 
 // The state that the parts of one shard share.

@@ -26,6 +26,9 @@ class WriteFilteringDrive : public Drive {
   Task<Status> read_uncached(uint64_t offset_bytes, MutableByteSpan data) override {
     return drive_->read_uncached(offset_bytes, data);
   }
+  Task<uint64_t> find_next_data(uint64_t offset_bytes) override {
+    return drive_->find_next_data(offset_bytes);
+  }
   Task<Status> sync() override { return drive_->sync(); }
   Task<Status> allocate(uint64_t offset_bytes, uint64_t size_bytes) override {
     return drive_->allocate(offset_bytes, size_bytes);

@@ -9,6 +9,7 @@ from virtual_machine import VirtualMachine
 
 PROLOGUE = """
 export TWINBLOCK_CLUSTER=/run/cluster
+encrypt="--encrypt --allow-missing-hardware-id"
 create_disk() { truncate -s 64M /run/disks/$1; losetup "${@:2}" /dev/loop$1 /run/disks/$1; }
 stop_process() {
   local pid=$(cat /run/cluster/$2/pid)
@@ -106,7 +107,7 @@ class StorageServer(VirtualMachine):
         """Makes the encrypted device the target's only drive."""
         self.run_script(
             f"""
-            twinblock drive replace {target_id} /run/cluster/{target_id}/drive-1.img {device_path} --encrypt
+            twinblock drive replace {target_id} /run/cluster/{target_id}/drive-1.img {device_path} $encrypt
             sed -i /format_blank_drives/d /run/cluster/{target_id}/config.toml
             udevadm settle
             """

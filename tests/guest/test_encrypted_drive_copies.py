@@ -78,6 +78,7 @@ def test_unlock_opens_a_device_that_has_its_id_and_another_name(server):
 
 @known_issue("a copy equals a renumbered original if neither device has a hardware id")
 def test_unlock_refuses_a_copy_without_hardware_ids(server):
+    """Needs --allow-missing-hardware-id, or a key of an earlier release."""
     encrypt_drive_and_attach_copy(server)
     server.run_script("dmsetup remove --retry original; udevadm settle")
     is_unlocked = is_copy_unlocked(server)

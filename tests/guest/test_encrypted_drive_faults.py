@@ -46,7 +46,7 @@ def configure_packaged_target(server, *device_paths):
         stop_process TERM target-1
         set_drives target-1 "{drives}"
         cp /run/cluster/target-1/config.toml /etc/twinblock/target.toml
-        twinblock drive format --encrypt {" ".join(device_paths)}
+        twinblock drive format $encrypt {" ".join(device_paths)}
         udevadm settle
         """
     )
@@ -72,7 +72,7 @@ def test_format_accepts_any_name_and_size(server):
         # Its size is no multiple of the physical sector, as that of a last partition.
         dmsetup create odd --table "0 131071 linear {DISK} 0"
         udevadm settle
-        twinblock drive format {CONFIG} --encrypt /run/disks/{long_name} "/run/disks/new disk" /dev/mapper/odd
+        twinblock drive format {CONFIG} $encrypt /run/disks/{long_name} "/run/disks/new disk" /dev/mapper/odd
         """
     )
     paths = [f"/dev/mapper/twinblock-{name}" for name in (long_name[:117], "new_disk", "odd")]
@@ -87,7 +87,7 @@ def test_format_leaves_no_plain_text(server):
         mkdir -p /run/ramfs; mount -t ramfs ramfs /run/ramfs
         head -c 48M <(yes card-number-4111) >/run/ramfs/disk
         losetup /dev/loop2 /run/ramfs/disk
-        twinblock drive format {CONFIG} --encrypt --force /dev/loop2
+        twinblock drive format {CONFIG} $encrypt --force /dev/loop2
         grep -a -c card-number-4111 /run/ramfs/disk || true
         umount --lazy /run/ramfs
         """
@@ -102,7 +102,7 @@ def test_repetition_of_an_interrupted_format_leaves_no_plain_text(server):
         mkdir -p /run/ramfs; mount -t ramfs ramfs /run/ramfs
         head -c 47M <(yes card-number-4111) >/run/ramfs/disk; truncate -s 48M /run/ramfs/disk
         losetup /dev/loop2 /run/ramfs/disk
-        format="twinblock drive format {CONFIG} --encrypt /dev/loop2"
+        format="twinblock drive format {CONFIG} $encrypt /dev/loop2"
         if strace -fo /dev/null -e fallocate -e inject=fallocate:signal=KILL $format --force; then exit 1; fi
         cmp --ignore-initial 4096 --bytes 4096 /dev/loop2 /dev/zero
         $format || $format --force
@@ -176,7 +176,7 @@ def test_removal_of_a_hung_drive_destroys_its_key(server):
     server.run_script(
         f"""
         {CREATE_LOWER_DEVICE}
-        twinblock drive add target-1 /dev/mapper/lower --encrypt
+        twinblock drive add target-1 /dev/mapper/lower $encrypt
         {RELOAD_TARGET}
         """
     )

@@ -45,7 +45,7 @@ def unlist_drive(server, target_id):
 def test_format_without_the_key_needs_a_released_lease(server):
     start_with_second_path(server)
     server.assert_refused(f"drive format /dev/loop2 {OTHER} --force", "cannot decrypt")
-    server.assert_refused(f"drive format /dev/loop2 {OTHER} {SKIP} --encrypt", "cannot decrypt")
+    server.assert_refused(f"drive format /dev/loop2 {OTHER} {SKIP} $encrypt", "cannot decrypt")
     server.assert_refused(f"drive release-lease /dev/loop2 {OTHER}", "a running target has open")
 
     server.run_script("cp --sparse=always /run/disks/1 /run/disks/3; losetup /dev/loop3 /run/disks/3")
@@ -118,7 +118,7 @@ def test_removal_keeps_the_key_of_a_drive_that_was_formatted_for_another_target(
     server.run_script(
         """
         create_disk 1
-        twinblock drive add target-1 /dev/loop1 --encrypt
+        twinblock drive add target-1 /dev/loop1 $encrypt
         kill -HUP $(cat /run/cluster/target-1/pid)
         """
     )
@@ -162,10 +162,10 @@ def test_replacement_formats_a_new_device_that_has_the_former_name_of_another_dr
         twinblock drive drain target-1 {old_path}
         ln -sf /dev/loop2 /run/disks/nvme0n1
         # The repetition continues with the same mapping.
-        if twinblock drive replace target-1 {old_path} /run/disks/nvme0n1 --encrypt --reload-exec false; then
+        if twinblock drive replace target-1 {old_path} /run/disks/nvme0n1 $encrypt --reload-exec false; then
           exit 1
         fi
-        twinblock drive replace target-1 {old_path} /run/disks/nvme0n1 --encrypt
+        twinblock drive replace target-1 {old_path} /run/disks/nvme0n1 $encrypt
         """
     )
     assert server.get_drive_states("target-1") == {first_path: "up", f"{first_path}-2": "up"}

@@ -28,7 +28,7 @@ getent passwd twinblock || useradd --system twinblock
 install -o twinblock -m 600 /run/cluster/target-1/credential.pem /etc/twinblock/
 sed -e "s|^drives = .*|drives = ['/dev/mapper/twinblock-loop0']|" -e /format_blank_drives/d \\
   /run/cluster/target-1/config.toml >/etc/twinblock/target.toml
-twinblock drive format --encrypt /dev/loop0
+twinblock drive format --encrypt --allow-missing-hardware-id /dev/loop0
 stop_local_process target-1
 systemctl start twinblock-target
 """
@@ -80,7 +80,8 @@ def test_encrypted_drive_hides_data_opens_at_start_and_loses_its_key_at_removal(
         twinblock cluster wait --timeout 120
         twinblock volume verify data
         twinblock target resume target-3
-        twinblock drive replace target-1 /dev/mapper/twinblock-loop0 /dev/loop1 --encrypt "${options[@]}"
+        twinblock drive replace target-1 /dev/mapper/twinblock-loop0 /dev/loop1 "${options[@]}" \\
+          --encrypt --allow-missing-hardware-id
         twinblock cluster wait --timeout 120
         twinblock volume verify data
         [ ! -e /dev/mapper/twinblock-loop0 ]
@@ -93,7 +94,8 @@ def test_encrypted_drive_hides_data_opens_at_start_and_loses_its_key_at_removal(
     run_script(
         node,
         """
-        twinblock drive add target-1 --encrypt --force /dev/loop0 --config /etc/twinblock/target.toml
+        twinblock drive add target-1 --force /dev/loop0 --config /etc/twinblock/target.toml \\
+          --encrypt --allow-missing-hardware-id
         systemctl reload twinblock-target
         """,
     )

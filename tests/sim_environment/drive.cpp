@@ -47,6 +47,13 @@ class SimulatedDrive final : public Drive {
     co_return Status();
   }
 
+  Task<uint64_t> find_next_data(uint64_t offset_bytes) override {
+    if (disk_->is_preallocated) co_return offset_bytes;
+    const auto page = disk_->pages_.lower_bound(offset_bytes / Disk::kPageSize);
+    co_return page == disk_->pages_.end() ? get_size_bytes()
+                                          : std::max(offset_bytes, page->first * Disk::kPageSize);
+  }
+
   Task<Status> write_durably(uint64_t offset_bytes, ByteSpan data) override {
     const std::array writes = {DriveWrite{offset_bytes, data}};
     TWINBLOCK_CO_RETURN_IF_ERROR(co_await execute_writes(writes, disk_->faults.failing_sync_count));

@@ -73,7 +73,8 @@ Status check_volume_update(Call call) {
 }
 
 Status check_target_change(Call call) {
-  return check_quorum(call, call.request.change_target().action() == pb::TARGET_ACTION_REMOVE);
+  const pb::TargetAction action = call.request.change_target().action();
+  return check_quorum(call, action == pb::TARGET_ACTION_REMOVE || action == pb::TARGET_ACTION_ERASE);
 }
 
 Status check_salvage_quorum(Call call) {
@@ -328,6 +329,12 @@ constexpr Command kCommands[] = {
        return call.leader.maintenance.change_target(call.request.change_target(), *call.execution);
      },
      .finish = finish_target_change},
+    // Only its authorization and its entry in the audit log matter.
+    {.command = Request::kRecordErasure,
+     .deduplication = Deduplication::kResumable,
+     .check = require_verification,
+     .needs_group_health = false,
+     .execute = [](Call /*call*/) -> ReplyTask { co_return pb::AdminReply(); }},
     {.command = Request::kRebalance,
      .deduplication = Deduplication::kResumable,
      .check = require_verification,

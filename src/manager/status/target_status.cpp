@@ -6,6 +6,7 @@
 #include "manager/groups/deferred_copies.h"
 #include "manager/groups/destination_filter.h"
 #include "manager/groups/needed_drives.h"
+#include "manager/health/drive_erasure.h"
 #include "manager/health/failure_detector.h"
 #include "protocol/status_states.h"
 
@@ -28,6 +29,8 @@ void restrict_to_attached_volumes(ProblemScope& scope) {
 constexpr double kNearlyFullFraction = 0.8;
 constexpr const char* kNetworkRemedy =
     "check the route, firewall and MTU between them, and the advertised address";
+constexpr const char* kErasureRemedy =
+    "complete its removal with `twinblock drive remove` or `twinblock target remove`";
 
 struct DriveFault {
   DriveState state;
@@ -237,7 +240,8 @@ class TargetInspector {
       const std::string detail =
           status.error_message().empty() ? "" : fmt::format(": {}", quote_text(status.error_message()));
       if (fault->cause != pb::PROBLEM_CAUSE_DRIVE_SLOW || !has_dns_failure())
-        add_drive_problem(fault->cause, "", status.state() + detail, fault->action);
+        add_drive_problem(fault->cause, "", status.state() + detail,
+                          status.has_erasure() ? kErasureRemedy : fault->action);
     } else if (static_cast<double>(status.used_bytes()) >
                kNearlyFullFraction * static_cast<double>(status.capacity_bytes())) {
       add_drive_problem(
@@ -277,6 +281,7 @@ class TargetInspector {
     status.set_dependent_group_count(list_dependent_groups(drive).size());
     status.set_has_diverged_replicas(drive.stored->has_diverged_replicas());
     if (drive.stored->has_luks_uuid()) status.set_luks_uuid(drive.stored->luks_uuid());
+    if (auto erasure = find_erasure(drive)) *status.mutable_erasure() = std::move(*erasure);
     status.set_error_message(drive.report.error_message());
     if (parse_drive_state(status.state()) == DriveState::kSlow)
       status.set_error_message(describe_eviction_cause(drive.stored->eviction_cause()));

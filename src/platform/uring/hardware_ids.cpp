@@ -94,4 +94,10 @@ HardwareIds read_hardware_ids(const struct statx& status, const std::filesystem:
           .luks_uuid = read_luks_uuid(directory)};
 }
 
+bool has_device_id(const struct statx& status, const std::filesystem::path& sysfs_directory) {
+  const std::string description = describe_device(get_device_directory(status, sysfs_directory));
+  // The number of a partition precedes the identifiers.
+  return description.find_first_not_of("/ ", description.find('/')) != std::string::npos;
+}
+
 }  // namespace twinblock

@@ -4,6 +4,7 @@
 
 #include "io/task_scope.h"
 #include "platform/uring/admin_environment.h"
+#include "store/erasure.h"
 #include "store/medium_nonce.h"
 
 namespace twinblock {
@@ -21,8 +22,11 @@ Task<> probe_path(UringEnvironment& environment, std::string path, uint64_t expe
   if (nonce.is_ok() && *nonce == expected_nonce) alias_path = std::move(path);
 }
 
-Task<> store_identity(Drive& drive, Result<DriveIdentity>& identity) {
+Task<> store_identity(Drive& drive, ErasedDrive erased_drive, Result<DriveIdentity>& identity) {
   identity = co_await read_drive_identity(drive);
+  if (identity.is_ok() || erased_drive == ErasedDrive::kIgnore) co_return;
+  if (const std::optional<ErasureMarker> marker = co_await read_erasure_marker(drive))
+    identity = marker->identity;
 }
 
 Task<> wait_for_probes(Environment& environment, const TaskScope& probes) {
@@ -31,22 +35,34 @@ Task<> wait_for_probes(Environment& environment, const TaskScope& probes) {
     co_await sleep_for(environment, kProbePollInterval);
 }
 
-Task<Result<DriveIdentity>> read_identity_with_timeout(Environment& environment, Drive& drive) {
+Task<Result<DriveIdentity>> read_identity_with_timeout(Environment& environment, Drive& drive,
+                                                       ErasedDrive erased_drive) {
   Result<DriveIdentity> identity = make_error(ErrorCode::kTimeout, "{} is hung", drive.get_path());
   TaskScope probes(environment);
-  probes.spawn(store_identity(drive, identity));
+  probes.spawn(store_identity(drive, erased_drive, identity));
   co_await wait_for_probes(environment, probes);
   co_return identity;
 }
 
 }  // namespace
 
-Result<DriveIdentity> probe_drive_identity(const std::string& path) {
+std::string normalize_path(const std::string& path) {
+  std::error_code error;
+  return std::filesystem::absolute(path, error).lexically_normal();
+}
+
+bool is_same_drive(const std::string& left_path, const std::string& right_path) {
+  std::error_code error;
+  return std::filesystem::weakly_canonical(normalize_path(left_path), error) ==
+         std::filesystem::weakly_canonical(normalize_path(right_path), error);
+}
+
+Result<DriveIdentity> probe_drive_identity(const std::string& path, ErasedDrive erased_drive) {
   const auto environment = create_admin_environment();
   if (!environment.is_ok()) return environment.get_status();
   const auto drive = (*environment)->open_drive(path, {.is_read_only = true});
   if (!drive.is_ok()) return drive.get_status();
-  return run_task(**environment, read_identity_with_timeout(**environment, **drive));
+  return run_task(**environment, read_identity_with_timeout(**environment, **drive, erased_drive));
 }
 
 Task<Status> check_no_listed_alias(UringEnvironment& environment, Drive& drive,

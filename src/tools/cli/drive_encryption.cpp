@@ -164,6 +164,18 @@ std::optional<LuksHeader> read_luks_header(const std::string& device_path) {
   return header;
 }
 
+Status check_has_hardware_id(const std::string& device_path) {
+  struct statx status{};
+  if (statx(AT_FDCWD, device_path.c_str(), 0, STATX_BASIC_STATS, &status) != 0)
+    return make_system_error(errno, "cannot inspect " + device_path);
+  if (has_device_id(status, "/sys")) return {};
+  return make_error(
+      ErrorCode::kInvalidArgument,
+      "{} has no WWID, serial number or device-mapper UUID, so `drive unlock` could open a copy "
+      "of it, and the target would write to that; give it one, or pass --allow-missing-hardware-id",
+      device_path);
+}
+
 Status zero_device(const std::string& device_path) {
   const Result<FileDescriptor> file = claim_device(device_path, O_RDWR);
   if (!file.is_ok()) return file.get_status();

@@ -69,6 +69,9 @@ class DriveKeys {
   std::filesystem::path directory_;
 };
 
+// Without one, `drive unlock` opens a copy of the device while the original is absent.
+Status check_has_hardware_id(const std::string& device_path);
+
 // Overwrites the block device with zeros, except for its first block. A discard may leave its content
 // readable.
 Status zero_device(const std::string& device_path);

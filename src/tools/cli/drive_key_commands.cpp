@@ -177,26 +177,27 @@ const CommandRegistration kRegistration([](CommandLine& command_line) {
 
 }  // namespace
 
-Status destroy_key_of_removed_drive(AdminSession& session, const TargetConfig& config,
-                                    const pb::DriveStatus& drive, bool is_assumed_lost) {
+Result<bool> destroy_key_of_removed_drive(AdminSession& session, const TargetConfig& config,
+                                          const pb::DriveStatus& drive, const MaintenanceOptions& options) {
   const DriveKeys keys(config);
   const std::optional<std::string> mapped_path = find_key_of_drive(keys, drive);
-  if (!mapped_path) return {};
+  if (!mapped_path) return false;
   Status status = check_key_is_unlisted(config, *mapped_path);
   if (status.is_ok()) status = check_cluster_lacks_drive(session, config, *mapped_path);
   if (status.is_ok()) status = check_not_reformatted(drive, *mapped_path);
   if (drive.has_diverged_replicas()) status = {ErrorCode::kBusy, "the drive has diverged replicas"};
-  if (is_assumed_lost) status = {ErrorCode::kBusy, "the drive was only assumed lost"};
+  if (options.is_assumed_lost) status = {ErrorCode::kBusy, "the drive was only assumed lost"};
+  if (options.keeps_data) status = {ErrorCode::kBusy, "the command has --keep-data"};
   if (!status.is_ok()) {
     fmt::print(stderr, "keeping the key of {}: {}; `twinblock drive destroy-key` destroys it\n", *mapped_path,
                status);
-    return {};
+    return false;
   }
   TWINBLOCK_RETURN_IF_ERROR(keys.destroy_key(
       *mapped_path,
       fmt::format("{} has removed drive {}", session.get_config().credential.identity.name, drive.uuid())));
   fmt::print(stderr, "destroyed the key of {}\n", *mapped_path);
-  return {};
+  return true;
 }
 
 }  // namespace twinblock

@@ -1,5 +1,6 @@
 #include "tools/cli/drive_lease.h"
 
+#include "base/zero_bytes.h"
 #include "platform/uring/admin_environment.h"
 #include "server/process/process_support.h"
 #include "server/target_process/counter_files.h"
@@ -72,9 +73,7 @@ Status check_no_encrypted_owner(UringEnvironment& environment, Drive& device) {
   const uint64_t offset_bytes = uint64_t{to_integer(NonceSlot::kTakeoverRequest)} * kBlockSize;
   if (ciphertext->get_size_bytes() < offset_bytes + slot.size()) return {};
   // Zeros are no ciphertext.
-  if (run_task(environment, ciphertext->read(offset_bytes, slot)).is_ok() &&
-      std::ranges::all_of(slot, [](std::byte byte) { return byte == std::byte{}; }))
-    return {};
+  if (run_task(environment, ciphertext->read(offset_bytes, slot)).is_ok() && is_all_zero(slot)) return {};
   return check_no_running_owner(environment, *ciphertext);
 }
 

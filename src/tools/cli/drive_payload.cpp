@@ -30,6 +30,8 @@ class PayloadView final : public WriteFilteringDrive {
         co_await drive_->read_uncached(header_.payload_offset_bytes + offset_bytes, data));
     co_return apply_cipher(offset_bytes, data, false);
   }
+  // A hole does not decrypt to zeros.
+  Task<uint64_t> find_next_data(uint64_t offset_bytes) override { co_return offset_bytes; }
   Task<Status> write_durably(uint64_t offset_bytes, ByteSpan data) override {
     Buffer ciphertext(data.size());
     std::ranges::copy(data, ciphertext.begin());

@@ -317,10 +317,13 @@ void add_exec_option(CLI::App& command, MaintenanceOptions& options, const std::
       ->type_name("COMMAND");
 }
 
-void add_assume_lost_flag(CLI::App& command, MaintenanceOptions& options) {
+void add_removal_options(CLI::App& command, MaintenanceOptions& options) {
   command.add_flag(
       "--assume-lost", options.is_assumed_lost,
       "State that it is lost permanently, and give up the former replicas that a group still needs");
+  command.add_flag("--keep-data", options.keeps_data,
+                   "Neither erase the removed drives nor destroy their keys");
+  add_timeout_option(command, options.timeout);
 }
 
 void add_wait_options(CLI::App& command, MaintenanceOptions& options) {

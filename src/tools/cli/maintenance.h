@@ -17,6 +17,7 @@ struct MaintenanceOptions {
   std::optional<Duration> timeout;
   std::optional<std::chrono::seconds> deferral{};  // Of the rebuild after a stop.
   bool is_assumed_lost = false;                    // For a removal.
+  bool keeps_data = false;                         // For a removal.
   // For the commands that take several targets.
   std::vector<std::string> target_names{};
   std::string rack{};
@@ -26,7 +27,8 @@ void add_target_argument(CLI::App& command, MaintenanceOptions& options);
 void add_drive_argument(CLI::App& command, MaintenanceOptions& options);
 // `verb` is "stop" or "restart".
 void add_exec_option(CLI::App& command, MaintenanceOptions& options, const std::string& verb);
-void add_assume_lost_flag(CLI::App& command, MaintenanceOptions& options);
+// --assume-lost, --keep-data and --timeout.
+void add_removal_options(CLI::App& command, MaintenanceOptions& options);
 void add_wait_options(CLI::App& command, MaintenanceOptions& options);
 
 // Gives each step of a command the time that remains of --timeout.

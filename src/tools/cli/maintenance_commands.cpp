@@ -2,6 +2,7 @@
 
 #include "base/quoted_text.h"
 #include "protocol/status_states.h"
+#include "tools/cli/drive_removal.h"
 #include "tools/cli/maintenance.h"
 
 namespace twinblock {
@@ -98,12 +99,29 @@ Result<std::string> run_resume(AdminSession& session, const MaintenanceOptions& 
   return describe_subject(options) + " takes replicas again";
 }
 
+// The state of the target does not say that in a planned stop, or once its drives are being erased.
+bool is_running_and_drained(const pb::TargetStatus& target) {
+  const std::optional<TargetState> state = parse_target_state(target.state());
+  const auto is_drained = [](const pb::DriveStatus& drive) {
+    return drive.has_erasure() || parse_drive_state(drive.state()) == DriveState::kDrained;
+  };
+  const auto is_in_use = [](const pb::DriveStatus& drive) {
+    return drive.dependent_group_count() != 0 || parse_drive_state(drive.state()) == DriveState::kUp;
+  };
+  if (state != TargetState::kUp && state != TargetState::kStopping) return state == TargetState::kDrained;
+  return std::ranges::any_of(target.drives(), is_drained) && std::ranges::none_of(target.drives(), is_in_use);
+}
+
 // The manager forgets only a stopped target, because a running one would register again.
-Status stop_drained_target(AdminSession& session, const MaintenanceOptions& options) {
-  const Result<pb::TargetStatus> target = fetch_target_status(session, options.target_name);
-  if (!target.is_ok() || parse_target_state(target->state()) != TargetState::kDrained)
-    return target.get_status();
-  const Result<bool> is_stopped = stop_target(session, options, *target);
+Status erase_and_stop_target(AdminSession& session, const MaintenanceOptions& options,
+                             pb::TargetStatus target, DriveRemoval& removal) {
+  // M1: its vote is handed over while its drives can still store that.
+  if (removal.should_erase())
+    TWINBLOCK_RETURN_IF_ERROR(change_target(session, options, pb::TARGET_ACTION_PREPARE_STOP));
+  TWINBLOCK_RETURN_IF_ERROR(removal.erase_drives());
+  // A failed --exec command must not end the stop of a target without drives.
+  if (removal.has_started_erasure()) target.set_state(get_state_name(TargetState::kStopping));
+  const Result<bool> is_stopped = stop_target(session, options, target);
   if (!is_stopped.is_ok() || !*is_stopped) return is_stopped.get_status();
   return wait_for_status(session, "stopping", kAdminTimeout, [&](const pb::ClusterStatus& status) {
     const pb::TargetStatus* current = find_target_status(status, options.target_name);
@@ -112,17 +130,27 @@ Status stop_drained_target(AdminSession& session, const MaintenanceOptions& opti
   });
 }
 
-Result<std::string> run_remove(AdminSession& session, const MaintenanceOptions& options) {
-  TWINBLOCK_RETURN_IF_ERROR(stop_drained_target(session, options));
-  TWINBLOCK_RETURN_IF_ERROR(change_target(session, options, pb::TARGET_ACTION_REMOVE));
+Result<std::string> retire_configuration(AdminSession& session, const std::string& target_name) {
   const std::optional<LocalProcess> local =
-      find_local_process(session.get_config().local_directory, options.target_name);
-  if (!local) return options.target_name + " is removed; disable its service and revoke its credential";
+      find_local_process(session.get_config().local_directory, target_name);
+  if (!local) return target_name + " is removed; disable its service and revoke its credential";
   std::error_code error;
   std::filesystem::rename(local->directory / kProcessConfigFileName,
                           local->directory / kRemovedConfigFileName, error);
   if (error) return make_system_error(error.value(), "cannot rename the configuration of " + local->id);
   return fmt::format("{} is removed; its files remain in {}", local->id, local->directory.string());
+}
+
+Status remove_target(AdminSession& session, const MaintenanceOptions& options, const GlobalOptions& global) {
+  const Result<pb::TargetStatus> target = fetch_target_status(session, options.target_name);
+  if (!target.is_ok()) return target.get_status();
+  DriveRemoval removal(session, options, {target->drives().begin(), target->drives().end()});
+  if (is_running_and_drained(*target))
+    TWINBLOCK_RETURN_IF_ERROR(erase_and_stop_target(session, options, *target, removal));
+  TWINBLOCK_RETURN_IF_ERROR(removal.remove_from_metadata());
+  const Result<std::string> message = retire_configuration(session, options.target_name);
+  if (message.is_ok()) removal.print_result(global, *message);
+  return message.get_status();
 }
 
 Result<std::string> run_rolling_restart(AdminSession& session, const MaintenanceOptions& options) {
@@ -175,10 +203,14 @@ const CommandRegistration kRegistration([](CommandLine& command_line) {
     add_command(subject + " resume", "Put a drained " + subject + " back into service", run_resume);
   }
   CLI::App& remove =
-      add_command("target remove", "Stop and forget a target that is drained, or has failed and been rebuilt",
-                  run_remove);
+      add_admin_command(command_line, "target remove",
+                        "Erase, stop and forget a target that is drained, or has failed and been rebuilt",
+                        [options](AdminSession& session, const GlobalOptions& global) {
+                          return remove_target(session, *options, global);
+                        });
+  add_target_argument(remove, *options);
   add_exec_option(remove, *options, "stop");
-  add_assume_lost_flag(remove, *options);
+  add_removal_options(remove, *options);
 
   CLI::App& rolling_restart =
       add_command("cluster restart", "Restart every manager and target, one at a time", run_rolling_restart);

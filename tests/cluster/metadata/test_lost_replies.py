@@ -346,8 +346,8 @@ def test_target_restart_happens_once(cluster):
     assert cluster.get_target_status("target-1")["state"] == "up"
 
 
-# Reply 1 is that of the drain, and reply 3 that of the removal.
-@pytest.mark.parametrize("reply_index, later_name", [(1, "later.img"), (3, "drive-1.img")])
+# Reply 1 is that of the drain, reply 2 that of the erasure, and reply 4 that of the removal.
+@pytest.mark.parametrize("reply_index, later_name", [(1, "later.img"), (2, "later.img"), (4, "drive-1.img")])
 def test_drive_replacement_keeps_a_drive_that_was_added_since(cluster, reply_index, later_name):
     old_path = cluster.get_drive_path("target-1")
     config_path = old_path.with_name("config.toml")

@@ -49,7 +49,8 @@ def test_format_skips_the_holes_of_a_large_file_in_memory(format_drive):
     with tempfile.NamedTemporaryFile(dir="/dev/shm") as file:
         file.truncate(400 * 10**12)
         os.pwrite(file.fileno(), b"old", 10**12)
-        format_drive(file.name)
+        assert "it has data at offset 1000000000000" in format_drive(file.name, check=False).stderr
+        format_drive(file.name, force=True, skip_last_copy_check=True)
         assert os.pread(file.fileno(), 3, 10**12) == bytes(3)
 
 
@@ -82,10 +83,11 @@ def test_write_unit_follows_the_device_or_the_option(
         attribute_path = Path("/sys/block", device_path.name, "queue", mock_path.name)
         run_program("mount", "--bind", mock_path, attribute_path)
         try:
-            format_drive(device_path, write_unit=option)
+            result = format_drive(device_path, write_unit=option)
         finally:
             run_program("umount", attribute_path)
     assert read_write_unit(image_path) == expected_bytes
+    assert ("indirection unit (minimum_io_size) of 16 KiB" in result.stderr) == (preferred_bytes == 16384)
 
 
 def test_invalid_write_unit_destroys_nothing(format_drive, image_path):

@@ -19,13 +19,16 @@ class HardwareIdsTest : public testing::Test {
     write_attribute("class/net/" + name + "/address", address);
     write_attribute("class/net/" + name + "/addr_assign_type", address_type);
   }
-  HardwareIds read_device_ids(uint32_t device_minor = 0) {
+  static struct statx make_device_status(uint32_t device_minor) {
     struct statx status{};
     status.stx_mode = S_IFBLK;
     status.stx_rdev_major = 259;
     status.stx_rdev_minor = device_minor;
     status.stx_ino = 100 + device_minor;
-    return read_hardware_ids(status, directory.get_path("sys"));
+    return status;
+  }
+  HardwareIds read_device_ids(uint32_t device_minor = 0) {
+    return read_hardware_ids(make_device_status(device_minor), directory.get_path("sys"));
   }
 
   TemporaryDirectory directory{"/tmp"};
@@ -37,6 +40,20 @@ TEST_F(HardwareIdsTest, MediumIdFollowsTheWwidAndNotTheDeviceNumber) {
   write_attribute("dev/block/259:2/wwid", "eui.02");
   EXPECT_EQ(read_device_ids(0).medium_id, read_device_ids(1).medium_id);
   EXPECT_NE(read_device_ids(0).medium_id, read_device_ids(2).medium_id);
+}
+
+TEST_F(HardwareIdsTest, PartitionNumberAndEmptySerialAreNoDeviceId) {
+  write_attribute("dev/block/259:0/serial", "");
+  write_attribute("dev/block/259:1/partition", "1");
+  write_attribute("dev/block/259:2/serial", "first");
+  const auto has_id = [&](uint32_t device_minor) {
+    return has_device_id(make_device_status(device_minor), directory.get_path("sys"));
+  };
+  EXPECT_FALSE(has_id(0));
+  EXPECT_FALSE(has_id(1));
+  EXPECT_TRUE(has_id(2));
+  write_attribute("dev/block/wwid", "eui.01");  // Of the disk that has the partition.
+  EXPECT_TRUE(has_id(1));
 }
 
 TEST_F(HardwareIdsTest, CopyOfAnEncryptedDriveDiffersOnlyInItsBackingId) {
