@@ -12,6 +12,8 @@ from pathlib import Path
 
 from frontends import compare_frontends, compare_writes_beside_bulk_io
 from full_drives import measure_full_size_peak, measure_restart
+from joining_target import measure_joining_target
+from links import measure_full_links
 from local_cluster import (
     Json,
     LocalCluster,
@@ -287,6 +289,7 @@ SCENARIOS: dict[str, Callable[[Settings], Json]] = {
     "B7": measure_hot_block,
     "B8": measure_rebuild,
     "B9": measure_failover,
+    "B9-join": measure_joining_target,
     "widths": measure_stripe_widths,
     "B10": measure_nbd,
     "B11": measure_sequential,
@@ -294,6 +297,7 @@ SCENARIOS: dict[str, Callable[[Settings], Json]] = {
     "B13": measure_full_size_peak,
     "B16": measure_restart,
     "B17": measure_interference,
+    "B31": measure_full_links,
     "curve": measure_latency_curve,
     "B4-floor": measure_deployment_floor,
     "encryption": measure_encryption,

@@ -16,6 +16,7 @@ def main():
     parser.add_argument("--targets", type=int, default=160)
     parser.add_argument("--volumes", type=int, default=30_000)
     parser.add_argument("--no-encrypt", action="store_true", help="send block data in plain text")
+    parser.add_argument("--faults", nargs="+", default=[], help="only these phases, such as cut or rack")
     options = parser.parse_args()
     if options.nodes < 8 or options.targets < 6 or options.volumes < options.nodes:
         parser.error("the scenario needs at least 8 nodes, 6 targets and one volume per node")
@@ -24,7 +25,7 @@ def main():
         cluster = Cluster(work_directory, network)
         scenario = Scenario(cluster, options.nodes, options.targets, options.volumes, options.no_encrypt)
         try:
-            scenario.run()
+            scenario.run(options.faults)
         finally:
             cluster.close()
     print(json.dumps({"missed_goals": scenario.missed_goals, **scenario.figures}))

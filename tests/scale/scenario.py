@@ -28,11 +28,19 @@ MAX_LOAD_WINDOW_COUNT = 5
 # TCP retransmits 0.2, 0.6, 1.4 and 3 s after a loss, so this cut delays the manager's messages by 3 s.
 NOTIFICATION_CUT_SECONDS = 2.5
 NOTIFICATION_DELAY_SECONDS = 3.0
+NODE_SUBNET = "127.4.0.0/16"
+CUT_SECONDS, CUT_RECOVERY_SECONDS = 5, 6
 
 
 def get_cpu_seconds(pid):
     fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
     return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+
+
+def read_steal_ticks():
+    """Returns the CPU time that the hypervisor has withheld from this machine, and all CPU time."""
+    ticks = [int(field) for field in Path("/proc/stat").read_text().split()[1:9]]
+    return ticks[7], sum(ticks)
 
 
 def read_reports(driver):
@@ -222,6 +230,21 @@ class Scenario:
         time.sleep(NOTIFICATION_CUT_SECONDS)
         self.cluster.network.heal()
 
+    def cut_nodes(self):
+        self.take_reports()
+        attachment_count = self.cluster.get_status()["attachment_count"]
+        self.cluster.network.cut([NODE_SUBNET])
+        time.sleep(CUT_SECONDS)
+        self.cluster.network.heal()
+        time.sleep(4 * CUT_RECOVERY_SECONDS)  # A false fence follows the end of the cut by 5 s or more.
+        reports = self.record_io("cut", CUT_SECONDS + CUT_RECOVERY_SECONDS)
+        stall_seconds = max(
+            report[kind]["stall_seconds"] for report in reports for kind in ("exclusive", "shared")
+        )
+        self.record("cut_recovery_seconds", stall_seconds - CUT_SECONDS)
+        self.record("cut_fences", attachment_count - self.cluster.get_status()["attachment_count"], at_most=0)
+        self.record("cut_reopened_connections", sum(sum(report["reconnects"].values()) for report in reports))
+
     def kill_nodes(self):
         shared_count = self.take_reports()[-1]["shared_attachments"]
         expected_count = self.cluster.get_status()["attachment_count"] - shared_count
@@ -276,16 +299,30 @@ class Scenario:
         self.figures["history"] = json.loads(result.stdout)
         self.record("history_check_exit_status", result.returncode, at_most=0)
 
-    def run(self):
-        self.create_volumes()
-        self.attach_volumes()
-        self.measure_rest()
-        self.run_fault_phase("killed", 0, self.cluster.kill, 2)
-        self.run_fault_phase(
-            "delayed_notification", 1, self.kill_with_delayed_notification, 2 + NOTIFICATION_DELAY_SECONDS
-        )
-        self.run_fault_phase("frozen", 2, self.cluster.pause, 3)
-        self.kill_nodes()
-        self.kill_rack()
-        self.kill_leader()
+    def run_phase(self, name, run):
+        start_steal, start_total = read_steal_ticks()
+        run()
+        steal, total = read_steal_ticks()
+        self.record(f"{name}_steal_percent", 100 * (steal - start_steal) / (total - start_total))
+
+    def run(self, fault_names):
+        """An empty `fault_names` selects all faults."""
+        faults = {
+            "killed": lambda: self.run_fault_phase("killed", 0, self.cluster.kill, 2),
+            "delayed_notification": lambda: self.run_fault_phase(
+                "delayed_notification", 1, self.kill_with_delayed_notification, 2 + NOTIFICATION_DELAY_SECONDS
+            ),
+            "frozen": lambda: self.run_fault_phase("frozen", 2, self.cluster.pause, 3),
+            "cut": self.cut_nodes,
+            "dead_nodes": self.kill_nodes,
+            "rack": self.kill_rack,
+            "leader": self.kill_leader,
+        }
+        phases = [
+            ("create", self.create_volumes),
+            ("attach", self.attach_volumes),
+            ("rest", self.measure_rest),
+        ]
+        for name, run in phases + [(name, faults[name]) for name in fault_names or faults]:
+            self.run_phase(name, run)
         self.check_data()

@@ -14,12 +14,20 @@ class GrayFaults final : public Extension {
   void slow_link() {
     const LinkImpairment impairment = draw_boolean(random_) ? LinkImpairment{.delay = get_slow_delay()}
                                                             : LinkImpairment{.loss_probability = 0.1};
-    start_load(impair_link(run_.injector.choose_target(), impairment, draw_long_duration()));
+    start_load(impair_link(run_.injector.choose_target().get_process(), impairment, draw_long_duration()));
+  }
+
+  // The link drops nothing, and the bursts of one node or of all fill it.
+  void limit_link() {
+    Process& process = draw_boolean(random_) ? run_.injector.choose_client().get_process()
+                                             : run_.injector.choose_target().get_process();
+    start_load(impair_link(process, {.bytes_per_second = uint64_t{1 << 20} << random_.draw_below(6)},
+                           draw_long_duration()));
   }
 
   void drop_large_packets() {
-    start_load(
-        impair_link(run_.injector.choose_target(), {.drops_large_packets = true}, draw_long_duration()));
+    start_load(impair_link(run_.injector.choose_target().get_process(), {.drops_large_packets = true},
+                           draw_long_duration()));
   }
 
   void slow_reads() {
@@ -77,7 +85,7 @@ class GrayFaults final : public Extension {
     const bool loses_drives =
         run_.context.scenario.damage_scope == DamageScope::kAnyTarget && draw_boolean(random_);
     const ClientMachine* writer = loses_drives ? hold_half_write(*members.front(), failing_target) : nullptr;
-    impair_link(*members.front(), {.delay = get_slow_delay()}, 5s);
+    impair_link(members.front()->get_process(), {.delay = get_slow_delay()}, 5s);
     if (!wait_for_mark("manager_slow_drive", 5s)) return;
     for (const std::shared_ptr<Disk>& disk : failing_target.disks) {
       disk->faults.extra_read_latency = 4 * get_slow_delay();
@@ -141,14 +149,16 @@ class GrayFaults final : public Extension {
   }
 
   // Returns `duration`.
-  Duration impair_link(const TargetNode& target, const LinkImpairment& impairment, Duration duration) {
-    spdlog::info("FAULT the link of {} has a delay of {:.3f} s, loses {} of its segments{} for {:.3f} s",
-                 target.get_name(), to_seconds(impairment.delay), impairment.loss_probability,
-                 impairment.drops_large_packets ? " and all large ones" : "", to_seconds(duration));
+  Duration impair_link(const Process& process, const LinkImpairment& impairment, Duration duration) {
+    spdlog::info(
+        "FAULT the link of {} has a delay of {:.3f} s and a limit of {} bytes/s, and loses {} of its "
+        "segments{} for {:.3f} s",
+        process.get_name(), to_seconds(impairment.delay), impairment.bytes_per_second,
+        impairment.loss_probability, impairment.drops_large_packets ? " and all large ones" : "",
+        to_seconds(duration));
     Fabric& fabric = run_.context.simulation.get_fabric();
-    fabric.impair_link(target.get_process(), impairment);
-    run_.injector.schedule_end(duration,
-                               [&fabric, &target] { fabric.impair_link(target.get_process(), {}); });
+    fabric.impair_link(process, impairment);
+    run_.injector.schedule_end(duration, [&fabric, &process] { fabric.impair_link(process, {}); });
     return duration;
   }
 
@@ -180,6 +190,7 @@ const ExtensionRegistration kRegistration({
     .name = "gray_faults",
     .create = create_extension<GrayFaults>,
     .faults = {{"slow_link", call_method<&GrayFaults::slow_link>},
+               {"full_link", call_method<&GrayFaults::limit_link>},
                {"slow_reads", call_method<&GrayFaults::slow_reads>},
                {"stutter", call_method<&GrayFaults::stutter_target>},
                {"mtu_mismatch", call_method<&GrayFaults::drop_large_packets>},

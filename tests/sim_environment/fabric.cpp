@@ -17,7 +17,9 @@ void Pipe::send_segment(Segment::Kind kind, Buffer bytes) {
   Simulation& simulation = source.get_simulation();
   const FabricOptions& options = simulation.get_fabric().options;
   Random& random = simulation.get_random();
-  Duration delay = random.add_jitter(options.delay);
+  Duration delay = simulation.get_fabric().pass_link(source, true, bytes.size(), {});
+  delay = simulation.get_fabric().pass_link(destination, false, bytes.size(), delay);
+  delay += random.add_jitter(options.delay);
   if (random.draw_fraction() < options.long_delay_probability) {
     delay += Duration(random.draw_below(options.max_long_delay.count()) >> random.draw_below(8));
   }
@@ -100,6 +102,22 @@ LinkImpairment Fabric::get_impairment(const Process& source, const Process& dest
     total.drops_large_packets |= impairment.drops_large_packets;
   }
   return total;
+}
+
+Duration Fabric::get_queueing_delay(const Process& process, bool is_sending) const {
+  const auto entry = link_idle_times_.find({process.get_index(), is_sending});
+  if (entry == link_idle_times_.end()) return {};
+  return std::max(entry->second - simulation_.get_elapsed_time(), Duration());
+}
+
+Duration Fabric::pass_link(const Process& process, bool is_sending, size_t size_bytes, Duration delay) {
+  const auto entry = impairments_.find(process.get_index());
+  if (entry == impairments_.end() || entry->second.bytes_per_second == 0) return delay;
+  delay =
+      std::max(delay, get_queueing_delay(process, is_sending)) +
+      Duration(1s) * static_cast<int64_t>(size_bytes) / static_cast<int64_t>(entry->second.bytes_per_second);
+  link_idle_times_[{process.get_index(), is_sending}] = simulation_.get_elapsed_time() + delay;
+  return delay;
 }
 
 void Fabric::heal() {

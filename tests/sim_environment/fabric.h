@@ -29,6 +29,7 @@ struct LinkImpairment {
   Duration delay{};
   double loss_probability = 0;       // A lost segment arrives after a retransmission timeout.
   bool drops_large_packets = false;  // An MTU mismatch.
+  uint64_t bytes_per_second = 0;     // Of each direction, which has one unbounded queue. 0 is unlimited.
 };
 
 class Fabric {
@@ -43,6 +44,8 @@ class Fabric {
   // Blocks both directions.
   void partition(const Process& first, const Process& second);
   void impair_link(const Process& process, const LinkImpairment& impairment);
+  // For how long a byte that `process` sends or receives now would wait in the queue of its link.
+  Duration get_queueing_delay(const Process& process, bool is_sending) const;
   // Removes all blocks.
   void heal();
   bool is_blocked(const Process& source, const Process& destination) const;
@@ -76,6 +79,9 @@ class Fabric {
                                                   double probability);
   void register_pipe(const std::shared_ptr<Pipe>& pipe);
   LinkImpairment get_impairment(const Process& source, const Process& destination) const;
+  // Queues a segment that reaches the link of `process` after `delay`. Returns the delay after which it
+  // leaves.
+  Duration pass_link(const Process& process, bool is_sending, size_t size_bytes, Duration delay);
   void retransmit_blocked_segments();
 
   Simulation& simulation_;
@@ -83,6 +89,7 @@ class Fabric {
   uint32_t next_port_ = 30000;
   std::multiset<std::pair<size_t, size_t>> blocked_links_;
   std::map<size_t, LinkImpairment> impairments_;  // By process index.
+  std::map<std::pair<size_t, bool>, Duration> link_idle_times_;  // By process index and is_sending.
   std::vector<std::shared_ptr<Pipe>> blocked_pipes_;
   std::vector<std::weak_ptr<Pipe>> pipes_;
 };

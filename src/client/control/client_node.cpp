@@ -89,7 +89,7 @@ class Node final : public MultiQueueNode,
 
   PauseClock& get_clock() override { return clock_; }
   GroupDirectory& get_groups() override { return groups_; }
-  const TimePoint& get_busy_time() const override { return connections_.get_busy_time(); }
+  ConnectionPool& get_connections() override { return connections_; }
   const PostFunction& get_post_function() const override { return post_; }
   std::vector<pb::SlowRequest> list_slow_requests() const override {
     return slow_requests_.list_requests(environment_.get_time());
@@ -299,6 +299,7 @@ void Node::register_node() {
   registration.set_accepts_repair_delegations(true);
   registration.set_answers_commit_queries(true);
   registration.set_supports_layers(true);
+  registration.set_answers_shard_announcements(true);
   message.mutable_peer_report()->set_version(get_version());
   *registration.mutable_revocation_cursor() = manager_.get_revocation_cursor();
   for (const auto& [id, attachment] : attachments_) {
@@ -322,6 +323,7 @@ void Node::on_leader_message(pb::ControlMessage& message) {
   if (delta->has_revocations()) update_revocations(delta->revocations());
   for (const pb::RepairDelegation& delegation : delta->repair_delegations())
     delegated_repairs_.add_delegation(delegation);
+  for (const pb::Replica& shard : delta->announced_shards()) connections_.dial_announced_shard(shard);
   if (!delta->commit_queries().empty()) report_observed_commits(*delta);
 }
 

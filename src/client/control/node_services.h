@@ -19,8 +19,7 @@ class NodeServices {
   virtual GroupDirectory& get_groups() = 0;
   virtual IoMetrics& get_io_metrics(bool is_write) = 0;
   virtual SlowRequestRecorder& get_slow_request_recorder() = 0;
-  // See ConnectionPool::get_busy_time().
-  virtual const TimePoint& get_busy_time() const = 0;
+  virtual ConnectionPool& get_connections() = 0;
   // Empty for a node without queues.
   virtual const PostFunction& get_post_function() const = 0;
   virtual Task<Result<pb::ControlMessage>> call_manager(pb::ControlMessage request, Duration timeout) = 0;

@@ -10,6 +10,7 @@ constexpr Duration kReportInterval = 900ms;  // The manager keeps a report for 1
 // retransmission at 1.6 s. Unless a ping has ruled that out, the first report follows 2 s of silence.
 constexpr int kMinUnreachableTickCount = 4;
 constexpr Duration kMaxPingDuration = 150ms;  // Below TCP's first retransmission.
+constexpr Duration kMinReportedLinkDelay = 500ms;
 constexpr uint64_t kTicksFromPingToReport =
     TargetConnection::kUnreachableTickCount - TargetConnection::kProbeTickCount;
 
@@ -19,10 +20,14 @@ std::vector<pb::ControlMessage> TargetReporter::run_tick(TimePoint now) {
   std::vector<pb::ControlMessage> messages;
   ++tick_count_;
   report_unreachable_targets(now, messages);
-  if (tick_count_ % (kLatencyWindow / PauseClock::kTickInterval) != 0) return messages;
-  pb::ControlMessage message;
-  slow_replicas_.add_slow_replicas(groups_, now, *message.mutable_node_report());
-  if (message.node_report().slow_replicas_size() > 0) messages.push_back(std::move(message));
+  pb::NodeReport report;
+  connections_.report_dialed_shards(report);
+  if (tick_count_ % (kLatencyWindow / PauseClock::kTickInterval) == 0) {
+    slow_replicas_.add_slow_replicas(groups_, now, report);
+    const Duration link_delay = connections_.get_link_scheduler().take_min_delay();
+    if (link_delay >= kMinReportedLinkDelay) report.set_link_delay_ms(link_delay / 1ms);
+  }
+  if (report.ByteSizeLong() > 0) *messages.emplace_back().mutable_node_report() = std::move(report);
   return messages;
 }
 

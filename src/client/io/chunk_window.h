@@ -19,7 +19,7 @@ class ChunkWindow {
   struct GroupWindow;
 
  public:
-  static constexpr uint64_t kSize = 16;
+  static constexpr uint64_t kSize = 64;
 
   struct Priority {
     bool is_small = false;

@@ -46,6 +46,8 @@ void CongestionWindow::adapt_limit(const Ticket& ticket) {
     // By Little's law, this many would have had the maximum latency.
     const auto count = static_cast<size_t>(ticket.running_count_ * max_latency_ / last_latency_);
     limit_ = std::clamp<size_t>(count, 1, limit_);
+    // Behind a link, only the attachment's own IO has made it that long, so the next will be faster.
+    if (is_limited_by_link()) last_latency_ = last_latency_ * limit_ / ticket.running_count_;
   } else if (limit_ != kNoLimit && running_count_ + 1 >= limit_) {
     ++limit_;
   } else if (!is_congested(now)) {

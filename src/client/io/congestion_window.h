@@ -1,5 +1,6 @@
 // T8: limits the running IOs of one attachment while targets report an overload. A request that has been sent
 // cannot be taken back, so without a limit the drives would work only on IO that has already timed out.
+// The same holds for bulk IO behind a full link, where each request would expire when it is half sent.
 #pragma once
 
 #include "io/synchronization.h"
@@ -11,7 +12,7 @@ class CongestionWindow {
   // One IO, from its submission to its end.
   class Ticket : public AutoUnlinkHook {
    public:
-    explicit Ticket(CongestionWindow& window) : window_(window) {}
+    Ticket(CongestionWindow& window, bool is_bulk) : window_(window), is_bulk_(is_bulk) {}
     Ticket(const Ticket&) = delete;
     Ticket& operator=(const Ticket&) = delete;
     ~Ticket() {
@@ -19,7 +20,10 @@ class CongestionWindow {
     }
 
     bool is_admitted() const { return running_count_ > 0 || is_exempt_; }
+    bool is_bulk() const { return is_bulk_; }
     void try_admit(TimePoint now) {
+      is_exempt_ |= !is_bulk_ && window_.is_limited_by_link();
+      if (is_exempt_) return;
       window_.stop_growth_if_congested(now);
       if (window_.running_count_ < window_.limit_) admit(now);
     }
@@ -37,6 +41,7 @@ class CongestionWindow {
 
     CongestionWindow& window_;
     size_t running_count_ = 0;  // Of the window, at the admission.
+    bool is_bulk_;
     bool is_exempt_ = false;
     TimePoint start_time_;
     TimePoint deadline_;
@@ -47,8 +52,13 @@ class CongestionWindow {
   CongestionWindow(Environment& environment, const TimePoint& busy_time, Duration io_timeout)
       : environment_(environment),
         busy_time_(busy_time),
-        max_latency_(std::min<Duration>(1s, io_timeout / 4)) {}
+        max_latency_(std::min<Duration>(1s, io_timeout / 4)),
+        max_link_wait_(io_timeout / 10 * 7) {}
 
+  // Call while the link's window holds back transfers. `age` is that of the oldest bulk IO.
+  void record_link_wait(Duration age, TimePoint now) {
+    if (age > max_link_wait_) link_backlog_time_ = now;
+  }
   bool has_limit() const { return limit_ != kNoLimit; }
   // Admits all waiting IO.
   void remove_limit();
@@ -58,7 +68,10 @@ class CongestionWindow {
   static constexpr size_t kNoLimit = SIZE_MAX;
   static constexpr size_t kMinInitialLimit = 4;
 
-  bool is_congested(TimePoint time) const { return time < busy_time_ + kCongestionTime; }
+  bool is_congested(TimePoint time) const {
+    return time < std::max(busy_time_, link_backlog_time_) + kCongestionTime;
+  }
+  bool is_limited_by_link() const { return link_backlog_time_ > busy_time_ + kCongestionTime; }
   // Until the first completion, a slow drive could collect a backlog that times out before it runs.
   void stop_growth_if_congested(TimePoint now) {
     if (is_congested(now) && limit_ == kNoLimit && running_count_ >= kMinInitialLimit)
@@ -73,9 +86,11 @@ class CongestionWindow {
 
   Environment& environment_;
   const TimePoint& busy_time_;
+  TimePoint link_backlog_time_ = TimePoint::min();
   size_t limit_ = kNoLimit;
   size_t running_count_ = 0;
   Duration max_latency_;
+  Duration max_link_wait_;  // A shorter backlog completes in order.
   Duration last_latency_{};
   IntrusiveList<Ticket> waiting_tickets_;
   IntrusiveList<Ticket> late_tickets_;  // Those that would probably time out while they run.

@@ -49,6 +49,9 @@ class IoContext {
   // As of submission, so that a write cannot land after its access was taken away and returned.
   uint32_t get_access_generation() const { return access_generation_; }
   uint8_t get_request_flags() const { return request_flags_; }
+  // Whether its data waits for the link's window.
+  bool is_bulk() const { return is_bulk_; }
+  void set_bulk(bool is_bulk) { is_bulk_ = is_bulk; }
   // C4: whether any of its data may be on the way to a target.
   bool has_sent_write() const { return has_sent_write_; }
   void record_sent_write() const { has_sent_write_ = true; }
@@ -75,6 +78,7 @@ class IoContext {
   WriteOptions write_options_;
   uint32_t access_generation_;
   uint8_t request_flags_;
+  bool is_bulk_ = false;
   mutable bool has_sent_write_ = false;
   mutable std::optional<ReplicaWait> longest_wait_;
 };

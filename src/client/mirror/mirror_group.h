@@ -113,6 +113,13 @@ class MirrorGroup {
   void prefetch_connections() const {
     for (const Replica& replica : replicas_) replica.connection->prefetch_state();
   }
+  // The most data that a chunk of bulk IO should have now.
+  size_t get_transfer_bytes() const {
+    size_t size_bytes = kMaxTransferBytes;
+    for (const Replica& replica : replicas_)
+      size_bytes = std::min(size_bytes, replica.connection->get_transfer_bytes());
+    return size_bytes;
+  }
   // Returns the status of an IO that timed out. `cause` is used if every replica is reachable.
   Status make_timeout_error(std::string_view cause) const;
 

@@ -85,6 +85,7 @@ class ReplicaFanOut final : private Runnable, private MirrorGroup::Observer {
   };
 
   bool is_complete() const { return !status_.is_ok() || (pending_mask_ == 0 && !is_waiting_for_epoch_); }
+  bool carries_data(const ReplicaCall& call) const;
   void submit_calls(ReplicaMask mask);
   bool approve_calls(WriteGuard& guard, ReplicaMask mask);
   // Sends the next request for a window or a reservation, or else the write.

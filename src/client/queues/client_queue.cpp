@@ -37,7 +37,7 @@ class Queue final : public ClientQueue, private NodeServices {
   GroupDirectory& get_groups() override { return groups_; }
   IoMetrics& get_io_metrics(bool is_write) override { return is_write ? write_metrics_ : read_metrics_; }
   SlowRequestRecorder& get_slow_request_recorder() override { return slow_requests_; }
-  const TimePoint& get_busy_time() const override { return connections_.get_busy_time(); }
+  ConnectionPool& get_connections() override { return connections_; }
   const PostFunction& get_post_function() const override { return post_; }
   Task<Result<pb::ControlMessage>> call_manager(pb::ControlMessage /*request*/,
                                                 Duration /*timeout*/) override {

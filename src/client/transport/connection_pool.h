@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "client/transport/target_connection.h"
+#include "protocol/node_control.pb.h"
 #include "protocol/peer_report.pb.h"
 #include "protocol/topology.pb.h"
 
@@ -26,6 +27,10 @@ class ConnectionPool {
 
   // The connection stays valid while it has replicas.
   TargetConnection& get_connection(const std::string& target_name, const std::string& address);
+  // Connects to an entry of TopologyDelta.announced_shards.
+  void dial_announced_shard(const pb::Replica& shard);
+  // Moves the announced shards whose attempt has ended to `report`.
+  void report_dialed_shards(pb::NodeReport& report);
   void run_tick();
   void flush_settles();
   // The manager's connection had to be opened again, so the network has probably dropped the others too.
@@ -48,6 +53,9 @@ class ConnectionPool {
   const std::map<std::string, uint64_t>& get_attempt_counts() const { return attempt_counts_; }
   // T8: when a target last sent a busy notice.
   const TimePoint& get_busy_time() const { return busy_time_; }
+  LinkScheduler& get_link_scheduler() { return link_scheduler_; }
+  // The data of the running requests of up to kMaxLatencyClassBytes, over all attachments.
+  int64_t& get_small_request_bytes() { return small_request_bytes_; }
 
   // For TargetConnection.
   void record_busy_notice() { busy_time_ = environment_.get_time(); }
@@ -80,12 +88,17 @@ class ConnectionPool {
   TaggedList<TargetConnection, SettlingConnectionTag> settling_connections_;
   bool needs_expiry_checks_ = false;
   TimePoint busy_time_ = TimePoint::min();
+  int64_t small_request_bytes_ = 0;
   uint64_t tick_count_ = 0;
   uint64_t next_redial_tick_ = 0;
   uint64_t mass_redial_end_tick_ = 0;
   uint64_t next_trial_tick_ = 0;
   uint64_t trial_count_ = 0;
-  uint64_t liveness_check_end_tick_ = 0;
+  bool has_failed_trial_ = false;  // Since the last one that succeeded, or the last time without silence.
+  bool is_checking_liveness_ = false;
+  uint64_t dead_connection_tick_ = 0;
+  std::vector<pb::Replica> announced_shards_;
+  LinkScheduler link_scheduler_{environment_};
   std::function<void()> dead_connection_callback_;
   std::set<uint64_t> revoked_serials_;
   std::map<std::string, uint64_t> attempt_counts_;

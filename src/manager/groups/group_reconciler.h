@@ -10,6 +10,7 @@
 #include "manager/groups/node_witnesses.h"
 #include "manager/groups/placement.h"
 #include "manager/groups/resend_sources.h"
+#include "manager/groups/shard_announcer.h"
 #include "manager/health/failure_detector.h"
 #include "manager/outbox.h"
 #include "manager/state/cluster_state.h"
@@ -29,7 +30,9 @@ class GroupReconciler {
   void handle_node_report(const Node& node, const pb::NodeReport& report) {
     node_witnesses_.handle_report(node, report);
     writer_polls_.handle_report(node, report);
+    shard_announcer_.handle_report(node, report);
   }
+  void announce_empty_shards() { shard_announcer_.announce_empty_shards(); }
   void wake_due_groups();
   void reconcile_dirty_groups();
 
@@ -59,6 +62,7 @@ class GroupReconciler {
   Outbox& outbox_;
   GroupAnnouncer announcer_{state_, outbox_};
   NodeWitnesses node_witnesses_{state_, outbox_};
+  ShardAnnouncer shard_announcer_{state_, outbox_};
   WriterPolls writer_polls_{state_, outbox_};
 };
 

@@ -38,6 +38,7 @@ class AttachmentRegistry {
   // For the next second, the volume's readers are fenced after kAttachmentSilenceLimit.
   void request_reader_eviction(const Volume& volume);
   void handle_activity_report(Node& node, const pb::ActivityReport& report);
+  void handle_node_report(Node& node, const pb::NodeReport& report);
   void handle_update_result(const Shard& shard, const pb::TargetUpdateResult& result);
   void handle_heartbeat(const Shard& shard, const pb::ShardHeartbeat& heartbeat);
   // Call about twice a second.

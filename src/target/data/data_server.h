@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "io/connection_budget.h"
+#include "io/saturation_meter.h"
 #include "protocol/topology.pb.h"
 #include "target/data/admitted_memory.h"
 #include "target/data/write_window.h"
@@ -45,6 +46,7 @@ class DataServer {
   WriteWindow& get_write_window(TargetDrive& drive) {
     return write_windows_.try_emplace(drive.get_index(), shard_, drive).first->second;
   }
+  SaturationMeter& get_saturation_meter() { return saturation_meter_; }
   ConnectionBudget& get_reply_budget() { return reply_budget_; }
   void count_refusal(ErrorCode code) { ++refusal_counts_[code]; }
   void schedule_busy_notices();
@@ -65,6 +67,7 @@ class DataServer {
   Callback notice_callback_{[this] { send_busy_notices(); }};
   Timer notice_timer_{notice_callback_};
   ConnectionBudget reply_budget_{shard_.environment};
+  SaturationMeter saturation_meter_{shard_.environment};
   std::map<ErrorCode, uint64_t> refusal_counts_;
   uint64_t last_connection_id_ = 0;
   std::vector<uint64_t> finished_connection_ids_;

@@ -5,6 +5,7 @@ import ctypes
 import gc
 import os
 import subprocess
+from collections.abc import Iterator
 
 CLONE_NEWNS = 0x20000
 CLONE_NEWNET = 0x40000000
@@ -47,7 +48,7 @@ def release_leaked_sockets():
 
 
 @contextlib.contextmanager
-def enter_network_namespace():
+def enter_network_namespace() -> Iterator["Network"]:
     """Moves the calling thread, and every process and thread that it starts, to a new namespace."""
     release_leaked_sockets()
     outer_sockets = list_sockets()
@@ -92,10 +93,31 @@ class Network:
             "add @initiators { ip saddr . tcp sport }",
         )
 
-    def run_nft(self, *commands):
+    @contextlib.contextmanager
+    def limit_links(self, selectors: list[str], rate_mbit: int) -> Iterator[None]:
+        """Gives the packets of each selector, such as "dst 127.3.0.1", a link with one queue of 64 MiB."""
+        self.check_namespace()
+        commands = ["qdisc add dev lo root handle 1: htb"]
+        for number, selector in enumerate(selectors, 1):
+            commands += [
+                f"class add dev lo parent 1: classid 1:{number} htb rate {rate_mbit}mbit"
+                " burst 32k cburst 32k quantum 65536",
+                f"qdisc add dev lo parent 1:{number} bfifo limit {64 << 20}",
+                f"filter add dev lo parent 1: protocol ip u32 match ip {selector}/32 flowid 1:{number}",
+            ]
+        subprocess.run(["tc", "-batch", "-"], input="\n".join([*commands, ""]), text=True, check=True)
+        try:
+            yield
+        finally:
+            subprocess.run("tc qdisc del dev lo root".split(), check=True)
+
+    def check_namespace(self):
         assert (
             os.stat("/proc/thread-self/ns/net").st_ino == self.namespace_inode
         ), "not in the test's namespace"
+
+    def run_nft(self, *commands):
+        self.check_namespace()
         subprocess.run(
             ["nft", "-f", "-"], input="\n".join(["add table ip faults", *commands]), text=True, check=True
         )

@@ -116,20 +116,25 @@ TEST_F(ClientTest, WriteCopiesItsBufferBeforeSuspending) {
   EXPECT_TRUE(read_bytes(client, kSectorSize, data.size()) == make_bytes(1, data.size()));
 }
 
-TEST_F(ClientTest, LargeReadHasFewerChunksInFlightBesideSmallIo) {
+TEST_F(ClientTest, LargeReadHasLessDataInFlightBesideSmallIo) {
   Client& client = attach(kExclusive);
   Bytes output(4 << 20);
-  const auto count_first_chunks = [&] {
+  const auto count_first_bytes = [&] {
     requests_.clear();
     const PendingStatus& status = start_io(client.volume->read(0, output));
     simulation_.run_until([this] { return count_requests(Opcode::kRead) > 0; });
-    const size_t chunk_count = count_requests(Opcode::kRead) / 2;
+    size_t size_bytes = 0;
+    // The other replica of each chunk is asked at once, while its data may wait for the link's window.
+    for (const SentRequest& request : requests_) {
+      if (request.header.opcode == Opcode::kRead && request.header.read_mode == ReadMode::kUnsettled)
+        size_bytes += size_t{request.header.range.block_count} * kBlockSize;
+    }
     EXPECT_EQ(wait_for(status), ErrorCode::kOk);
-    return chunk_count;
+    return size_bytes;
   };
-  EXPECT_EQ(count_first_chunks(), 16);
+  EXPECT_EQ(count_first_bytes(), 2 << 20);
   ASSERT_EQ(write_bytes(client, 0, make_bytes(1)), ErrorCode::kOk);
-  EXPECT_EQ(count_first_chunks(), 2);
+  EXPECT_EQ(count_first_bytes(), 256 << 10);
 }
 
 TEST_F(ClientTest, DiscardsTerabytesAndKeepsNeighbouringSectors) {

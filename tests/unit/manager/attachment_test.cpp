@@ -245,6 +245,34 @@ TEST_F(AttachmentTest, LockBehindSaturatedShardFencesOnlyASilentNode) {
   }
 }
 
+TEST_F(AttachmentTest, LockBehindAFullLinkFencesOnlyAfterThreeOfItsDelays) {
+  const auto heartbeat = parse_message<pb::ShardHeartbeat>(
+      fmt::format("old_locks {{ attachment_id: {} age_ms: 6000 }}", *attach(*node_a, "SHARED")));
+  simulation.run_for(10s);
+  node_a->connection->send(parse_message<pb::ControlMessage>("node_report { link_delay_ms: 2000 }"));
+  for (const auto& [delay, expected_count] : {std::pair(5900ms, 1), std::pair(200ms, 0)}) {
+    simulation.run_for(delay);
+    get_replica_target(0).send_heartbeat(heartbeat);
+    simulation.run_for(10ms);
+    EXPECT_EQ(count_attachments(), expected_count);
+  }
+}
+
+TEST_F(AttachmentTest, LockOfAReconnectingNodeFencesOnlyAfterItsConnectionsCouldResume) {
+  const auto heartbeat = parse_message<pb::ShardHeartbeat>(
+      fmt::format("old_locks {{ attachment_id: {} age_ms: 6000 }}", *attach(*node_a, "SHARED")));
+  simulation.run_for(10s);
+  static_cast<sim::Process&>(node_a->environment).pause();
+  simulation.run_for(3s);
+  static_cast<sim::Process&>(node_a->environment).resume();
+  for (const auto& [delay, expected_count] : {std::pair(7900ms, 1), std::pair(200ms, 0)}) {
+    simulation.run_for(delay);
+    get_replica_target(0).send_heartbeat(heartbeat);
+    simulation.run_for(10ms);
+    EXPECT_EQ(count_attachments(), expected_count);
+  }
+}
+
 TEST_F(AttachmentTest, ResumeFailsAfterAnotherFence) {
   const auto resume = [&](uint64_t id) {
     return attach(*node_a, "EXCLUSIVE",

@@ -1,0 +1,66 @@
+# The link's window
+
+## Problem
+
+Nothing bounded a node's data in its connections. On a link that drops nothing, 25 volumes with 12 writes of 1 MiB each were 5 s of link time, a block lock
+waited behind them three times, and the manager fenced the node. With 21 s of link time, 16 to 18% of the writes succeeded, and an idle volume's writes failed.
+[link-window.md](../../docs/internals/link-window.md) describes the result.
+
+## Where the window sits
+
+| Option | Verdict |
+|---|---|
+| In `IoQueue`, before a chunk starts | Not built. It does not know which replica a read uses, and sends both copies in one burst. |
+| **In the transport, for each replica's request** | Chosen. A timeout cancels a waiting request as it cancels any other. `IoQueue` only cuts chunks into slices. |
+| A second connection for bulk data | Not built. It doubles the handshakes, and the link's queue is still shared. |
+| A rate without a window | Not built. Nothing stops a burst when the link slows down. |
+
+## The signal
+
+| Option | Verdict |
+|---|---|
+| TCP's round trip from `TCP_INFO` | Not built. The acknowledgement of a read request is delayed until the reply, and the simulator has no such value. |
+| A probe ahead of each transfer | Not built. A shard flushes its reply only after the transfer behind it. |
+| **The transfer's own round trip, less the target's reported times** | Chosen. It also contains both event loops. |
+
+Those loops are the main difficulty, because a busy loop delays replies exactly as a link does. MiB/s of 1 MiB IO on an unlimited link, one run each on a 32-core VM:
+
+| Clients and depth | Writes 1x8 | 4x8 | 8x4 | Reads 1x8 | 4x8 | 8x4 |
+|---|---|---|---|---|---|---|
+| 1.3.0 | 464 | 1,815 | 3,475 | 1,508 | 5,717 | 5,683 |
+| The window alone | 357 | 1,308 | 2,355 | 1,109 | 2,856 | 3,563 |
+| A saturated loop explains 10 ms | 490 | 1,768 | 3,222 | 1,434 | 4,957 | 5,674 |
+
+That rule has a price where the link is about as fast as the loop. At 5 Gbit/s, the p99 of the link's queue under one daemon's writes was 228 KiB without it, and 2,135 with it.
+So a node that has small IO of its own does not use it for its own loop.
+
+## Tuning
+
+A discrete-event model (`experiments/link-window-model`) drove the real scheduler with FIFO links. Cells are the link's utilization and the p99 of its queue in KiB.
+
+| Step | Case | Before | After |
+|---|---|---|---|
+| Start at 256 KiB and not at 4 MiB; let all transfers complete once a second | 16 senders, 1 Gbit/s | 100%; 15,309 | 99%; 270 |
+| Shrink to 0.9 and not 0.95 of what empties the queue | The same | 99%; 270 | 97%; 162 |
+| Tolerate twice the jitter, as RFC 3550 estimates it, and not once | A round trip of 4 ms with uniform jitter of 50% | 1% | 84% |
+| The same | Targets that stall for 1.5 ms a quarter of the time | 68% | 83% |
+| Only once for a local sender below one transfer | 16 senders, 1 Gbit/s | 99%; 152 | 92%; 136 |
+| The node's window has one base for all targets | 160 targets, 5 Gbit/s | 99%; 7,134 | 95%; 145 |
+| The first reply of a connection bounds the base | The second second of 16 senders | 100%; 526 | 91%; 110 |
+
+Most failures were one: a sender takes a standing queue for its base, as late LEDBAT flows do. With 160 targets, one such base sufficed, because a round uses its shortest delay.
+
+What failed:
+
+- **Waiting 20 ms for a large delay to persist,** to tell a stall from a queue. The stalling targets stayed at 56%, and the queue of 64 senders doubled.
+- **A base that rises only at the minimum window.** It gained little, and a base from a polling loop could then hold the window down for 30 s once the loops sleep.
+- **Longer rounds.** With 8 replies, the queue of 16 real senders reached 3 to 4 MiB, because it was no longer empty within the base's period.
+- **A tolerance of 10 to 20% of the base** in place of the jitter. It did not save the jittery link, and senders with a wrong base kept it.
+- **Limiting an attachment's IO from a backlog of 1 s on.** That mechanism serves the newest IO first, so a backlog of 5 s, which fits in the timeout, had errors. It now starts at 70% of the timeout.
+- **Slices of 32 KiB that each took a sixteenth of the chunk window** would have cut an attachment's data in flight to a quarter. That window now counts bytes.
+
+## The fence
+
+The window removes the cause. F2 also gained two exceptions for a running node, each bounded in time: its report of a long link delay, and its return from an outage
+([short-cuts.md](short-cuts.md)). Revoking the lock instead was rejected, because a revocation can fail the update of a running holder. No safety property depends on
+when a fence starts, so `model/` is unchanged. The counterexample is `FullLinkFenceTest`, and the simulator's fault is `full_link`.
