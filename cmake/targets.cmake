@@ -18,6 +18,19 @@ function(twinblock_add_library name)
   target_link_libraries(twinblock_${name} PUBLIC ${ARGN})
 endfunction()
 
+# Compiles <stem>.proto of the current directory into `target`. ARGN: the files that it imports.
+function(twinblock_add_proto target stem)
+  cmake_path(RELATIVE_PATH CMAKE_CURRENT_SOURCE_DIR BASE_DIRECTORY ${PROJECT_SOURCE_DIR}/src OUTPUT_VARIABLE module_path)
+  set(output_directory ${PROJECT_BINARY_DIR}/generated)
+  set(generated_files ${output_directory}/${module_path}/${stem}.pb.cc ${output_directory}/${module_path}/${stem}.pb.h)
+  add_custom_command(
+    OUTPUT ${generated_files}
+    COMMAND protobuf::protoc --proto_path=${PROJECT_SOURCE_DIR}/src --cpp_out=${output_directory}
+            ${CMAKE_CURRENT_SOURCE_DIR}/${stem}.proto
+    DEPENDS ${stem}.proto ${ARGN})
+  target_sources(${target} PRIVATE ${generated_files})
+endfunction()
+
 # Defines the GoogleTest program <name>_test from the .cpp files below the current directory, and adds it to the
 # target "unit_tests".
 add_custom_target(unit_tests)

@@ -1,0 +1,3 @@
+pkg_check_modules(zstd REQUIRED IMPORTED_TARGET libzstd)
+twinblock_add_library(backup twinblock_protocol PkgConfig::zstd)
+twinblock_add_proto(twinblock_backup stream_header)

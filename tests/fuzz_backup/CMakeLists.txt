@@ -1,0 +1,1 @@
+twinblock_add_fuzzer(backup_stream twinblock_backup)
