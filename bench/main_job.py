@@ -6,6 +6,7 @@ import time
 from pathlib import Path
 
 from local_cluster import (
+    MEDIA,
     Json,
     LocalCluster,
     Settings,
@@ -124,7 +125,7 @@ def measure_stripe_widths(settings: Settings) -> Json:
 
 def measure_deployment(settings: Settings) -> Json:
     """B4 at full size: 1,200 nodes write 100,000 blocks/s to two targets, on tmpfs and modelled NVMe."""
-    media = {"tmpfs": ""} if settings.is_quick else {"tmpfs": "", "modelled_nvme": "--model-nvme-timing"}
+    media = {"tmpfs": ""} if settings.is_quick else MEDIA
     # Reclaim begins after about 10 s.
     warmup_seconds, seconds = (12, 8) if settings.is_quick else (20, 60)
     figures: Json = {}

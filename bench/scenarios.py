@@ -10,7 +10,7 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
-from frontends import compare_frontends, compare_writes_beside_bulk_io
+from frontends import compare_frontends
 from full_drives import measure_full_size_peak, measure_restart
 from joining_target import measure_joining_target
 from links import measure_full_links
@@ -34,6 +34,8 @@ from main_job import (
     measure_peak,
     measure_stripe_widths,
 )
+from mixed_io import measure_interference
+from overload import measure_backlogs, measure_hot_spots
 
 # Long enough for the log to wrap and space reclaim to start.
 STEADY = "--warmup 4"
@@ -273,12 +275,6 @@ def measure_frontends(settings: Settings) -> Json:
         return compare_frontends(cluster, settings.seconds)
 
 
-def measure_interference(settings: Settings) -> Json:
-    """B17: p99 of a node's 4 KiB writes beside its own 1 MiB IO, through each front end."""
-    with start_allocated_cluster(settings, SMALL_CLUSTER) as cluster:
-        return compare_writes_beside_bulk_io(cluster, settings.seconds)
-
-
 SCENARIOS: dict[str, Callable[[Settings], Json]] = {
     "B1": measure_efficiency,
     "B2": measure_latency,
@@ -297,6 +293,8 @@ SCENARIOS: dict[str, Callable[[Settings], Json]] = {
     "B13": measure_full_size_peak,
     "B16": measure_restart,
     "B17": measure_interference,
+    "B29": measure_hot_spots,
+    "B30": measure_backlogs,
     "B31": measure_full_links,
     "curve": measure_latency_curve,
     "B4-floor": measure_deployment_floor,
