@@ -49,7 +49,7 @@ class AdmittedRequest {
   void send_reply(const ReplyHeader& reply, RunSpan runs = {}, ByteSpan data = {}) const {
     connection_.send_reply(header_, replica_, reply, runs, data);
   }
-  void set_queue_time(Duration duration) { queue_time_ = duration; }
+  void add_queue_time(Duration duration) { queue_time_ += duration; }
   void add_stage_times(Duration store_time, ReplyHeader& reply) const {
     reply.queue_time_us = std::min<int64_t>(queue_time_ / 1us, UINT32_MAX);
     reply.store_time_us = std::min<int64_t>(store_time / 1us, UINT32_MAX);

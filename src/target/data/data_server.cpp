@@ -25,12 +25,15 @@ DataServer::DataServer(ShardContext& shard, const std::vector<std::unique_ptr<Ta
       write_batch_(std::make_unique<WriteBatch>()),
       closed_request_times_(kClosedConnectionCount),
       connection_cleanup_([this] { destroy_finished_connections(); }) {
+  scheduler_.set_backlog_callback([this] { schedule_busy_notices(); });
   add_drives();
 }
 
 DataServer::~DataServer() = default;
 
 void DataServer::add_drives() {
+  while (scheduler_.get_drive_count() < drives_.size())
+    scheduler_.add_drive(drives_[scheduler_.get_drive_count()]->get_scheduler().get_queue());
   admitted_memory_.set_drive_count(drives_.size());
   for (const auto& [connection_id, connection] : connections_) connection->set_drive_count(drives_.size());
 }
@@ -77,7 +80,9 @@ void DataServer::destroy_finished_connections() {
 
 std::optional<TimePoint> DataServer::find_last_request_time(uint64_t connection_id) const {
   if (const auto entry = connections_.find(connection_id); entry != connections_.end()) {
-    return entry->second->get_peer().last_request_time;
+    const DataConnection& connection = *entry->second;
+    return connection.has_unread_input() ? shard_.environment.get_time()
+                                         : connection.get_peer().last_request_time;
   }
   for (const auto& [closed_id, time] : closed_request_times_) {
     if (closed_id == connection_id) return time;

@@ -13,6 +13,7 @@
 #include "protocol/topology.pb.h"
 #include "target/data/admitted_memory.h"
 #include "target/data/write_window.h"
+#include "target/scheduler/shard_scheduler.h"
 #include "target/shard_context.h"
 #include "target/target_drive.h"
 
@@ -42,6 +43,7 @@ class DataServer {
   size_t get_drive_count() const { return drives_.size(); }
   AdmittedMemory& get_admitted_memory() { return admitted_memory_; }
   size_t sum_healthy_drive_bytes(const AdmittedMemory& memory) const;
+  ShardScheduler& get_scheduler() { return scheduler_; }
   WriteBatch& get_write_batch() { return *write_batch_; }
   WriteWindow& get_write_window(TargetDrive& drive) {
     return write_windows_.try_emplace(drive.get_index(), shard_, drive).first->second;
@@ -49,6 +51,7 @@ class DataServer {
   SaturationMeter& get_saturation_meter() { return saturation_meter_; }
   ConnectionBudget& get_reply_budget() { return reply_budget_; }
   void count_refusal(ErrorCode code) { ++refusal_counts_[code]; }
+  // Call whenever a connection may have begun to wait.
   void schedule_busy_notices();
   // Destroys the connection later, so its own tasks may call this.
   void remove_connection(uint64_t connection_id);
@@ -62,6 +65,7 @@ class DataServer {
   const std::vector<std::unique_ptr<TargetDrive>>& drives_;
   std::set<uint64_t> revoked_serials_;
   AdmittedMemory admitted_memory_;
+  ShardScheduler scheduler_{shard_.environment};
   std::unique_ptr<WriteBatch> write_batch_;
   std::map<size_t, WriteWindow> write_windows_;  // By drive index.
   Callback notice_callback_{[this] { send_busy_notices(); }};

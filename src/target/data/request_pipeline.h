@@ -1,7 +1,7 @@
 // The stages of a data request:
 //   parse     data_connection.cpp, request_validation.cpp
 //   admit     request_admission.cpp
-//   schedule  request_pipeline.cpp, ../scheduler/fair_queue.cpp
+//   schedule  request_pipeline.cpp, ../scheduler/shard_scheduler.cpp, ../scheduler/fair_queue.cpp
 //   execute   the handler in opcode_table.cpp
 //   reply     data_connection.cpp
 //

@@ -1,7 +1,5 @@
 #include "target/scheduler/fair_queue.h"
 
-#include <numeric>
-
 #include "base/simulation_hooks.h"
 #include "target/scheduler/io_price.h"
 
@@ -16,6 +14,12 @@ constexpr Duration kMaxGrowthLatency = 20ms;
 constexpr uint64_t kMinLowLatencyBytes = 64 << 20;
 constexpr uint64_t kMaxLagBytes = 512 << 10;
 constexpr size_t kMaxIdleFlowCount = 16384;
+// The bulk bytes in flight cover the drive's latency at about twice the throughput of a shard.
+constexpr int64_t kBulkBytesPerMicrosecond = 800;
+constexpr size_t kMinShortStepLimitBytes = 160 << 10;
+constexpr size_t kMinLongStepLimitBytes = 2 << 20;
+constexpr size_t kLatencyClassReserveBytes = 1 << 20;
+constexpr int kMeanReadCount = 64;
 
 size_t get_cost_bytes(size_t size_bytes) { return get_request_price(size_bytes); }
 
@@ -33,10 +37,21 @@ FairQueue::Slot::Slot(FairQueue& queue, size_t size_bytes, size_t request_count,
 FairQueue::Slot::~Slot() {
   queue_.running_bytes_ -= cost_bytes_;
   queue_.bypassing_bytes_ -= bypassing_bytes_;
+  ++queue_.completed_count_;
+  while (!queue_.completion_waiters_.empty())
+    queue_.environment_.schedule(queue_.completion_waiters_.front());
   while (!queue_.entries_.empty() && queue_.has_free_window()) queue_.start_first_entry();
 }
 
+void FairQueue::Slot::record_read_latency(Duration latency, Duration commit_latency) const {
+  queue_.mean_read_latency_ += std::min(latency, kMaxGrowthLatency) / kMeanReadCount;
+  record_latency(latency, commit_latency);
+}
+
 void FairQueue::Slot::record_latency(Duration latency, Duration commit_latency) const {
+  queue_.mean_read_latency_ -= queue_.mean_read_latency_ / kMeanReadCount;
+  queue_.drive_latency_ =
+      latency > kMaxStoreLatency ? latency : std::max(commit_latency, queue_.mean_read_latency_);
   size_t& window_bytes = queue_.window_bytes_;
   // On a drive of low bandwidth a larger window makes commits longer, which must not justify that window.
   Duration& base_latency = queue_.base_commit_latency_;
@@ -74,8 +89,11 @@ FairQueue::Entry::Entry(FairQueue& queue, VolumeId volume_id, AttachmentId attac
     ++queue.waiting_flow_count_;
     ++queue.waiting_flow_counts_[volume_id];
   }
-  flow.finish_time =
-      std::max(flow.finish_time, queue.virtual_time_) + queue.get_virtual_duration(volume_id, size_bytes);
+  const BacklogCounts counts{.volume_flow_count = queue.waiting_flow_counts_.at(volume_id),
+                             .volume_count = queue.waiting_flow_counts_.size(),
+                             .flow_count = queue.waiting_flow_count_};
+  flow.finish_time = std::max(flow.finish_time, queue.virtual_time_) +
+                     get_virtual_duration(get_cost_bytes(size_bytes), counts);
   position_ = queue.entries_.emplace(flow.finish_time, this);
 }
 
@@ -90,13 +108,14 @@ void FairQueue::Entry::leave_queue() {
   if (--queue_.waiting_flow_counts_.at(volume_id_) == 0) queue_.waiting_flow_counts_.erase(volume_id_);
 }
 
-// The weights of all waiting flows add up to the number of waiting volumes.
-uint64_t FairQueue::get_virtual_duration(VolumeId volume_id, size_t size_bytes) const {
-  const double weight_by_volume = 1 / static_cast<double>(waiting_flow_counts_.at(volume_id));
-  const double weight_by_attachment =
-      static_cast<double>(waiting_flow_counts_.size()) / static_cast<double>(waiting_flow_count_);
-  return static_cast<uint64_t>(static_cast<double>(get_cost_bytes(size_bytes)) /
-                               std::midpoint(weight_by_volume, weight_by_attachment));
+bool FairQueue::is_behind(IoClass io_class, bool has_short_steps) const {
+  const size_t bulk_limit_bytes =
+      std::max<size_t>(has_short_steps ? kMinShortStepLimitBytes : kMinLongStepLimitBytes,
+                       drive_latency_ / 1us * kBulkBytesPerMicrosecond);
+  const size_t latency_limit_bytes = bulk_limit_bytes + kLatencyClassReserveBytes;
+  // The backlog of a slow drive waits here, where it delays no other drive.
+  return latency_limit_bytes < window_bytes_ &&
+         running_bytes_ >= (io_class == IoClass::kLatency ? latency_limit_bytes : bulk_limit_bytes);
 }
 
 void FairQueue::start_first_entry() {

@@ -8,6 +8,7 @@
 
 #include "base/check.h"
 #include "base/ids.h"
+#include "io/io_class.h"
 #include "io/synchronization.h"
 
 namespace twinblock {
@@ -25,6 +26,7 @@ class FairQueue {
 
     // Adapts the window to the time that the request has spent in the store.
     void record_latency(Duration latency, Duration commit_latency) const;
+    void record_read_latency(Duration latency, Duration commit_latency) const;
 
    private:
     FairQueue& queue_;
@@ -67,6 +69,15 @@ class FairQueue {
   // Grants every entry, for a drive that refuses all requests.
   void release_entries();
 
+  // Whether a fast drive has so much in flight that further requests of the class should stay in their
+  // sockets.
+  bool is_behind(IoClass io_class, bool has_short_steps) const;
+  uint64_t get_completed_count() const { return completed_count_; }
+  // Schedules `runnable` when the next slot ends, unless it is already scheduled.
+  void schedule_at_completion(Runnable& runnable) {
+    if (!runnable.is_linked()) completion_waiters_.push_back(runnable);
+  }
+
  private:
   static constexpr size_t kMinWindowBytes = 256 << 10;
   static constexpr size_t kInitialWindowBytes = 4 << 20;
@@ -81,8 +92,6 @@ class FairQueue {
   bool has_free_window() const {
     return running_bytes_ < window_bytes_ || running_bytes_ - bypassing_bytes_ < kMinWindowBytes;
   }
-  // The virtual time that a request of a waiting attachment of the volume takes.
-  uint64_t get_virtual_duration(VolumeId volume_id, size_t size_bytes) const;
   void start_first_entry();
 
   Environment& environment_;
@@ -96,6 +105,10 @@ class FairQueue {
   std::map<AttachmentId, Flow> flows_;
   std::map<VolumeId, size_t> waiting_flow_counts_;  // Has no zero.
   size_t waiting_flow_count_ = 0;
+  Duration mean_read_latency_{};  // Each write counts as a read without latency.
+  Duration drive_latency_{};
+  uint64_t completed_count_ = 0;
+  IntrusiveList<Runnable> completion_waiters_;
 };
 
 }  // namespace twinblock
