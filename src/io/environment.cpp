@@ -27,8 +27,12 @@ bool Environment::run_ready_work() {
   if (has_work && !has_foreground_work()) schedule(low_priority_queue_.front());
   step_scheduler_->begin_iteration(now);
   run_queues(&StepScheduler::run_latency_step);
-  if (may_have_steps_ && step_scheduler_->has_steps() && step_scheduler_->begin_round(has_pending_events()))
+  if (may_have_steps_ && step_scheduler_->has_steps() &&
+      step_scheduler_->begin_round(has_pending_events() || get_next_deadline() <= get_time())) {
+    // A loop with a bulk backlog is never idle.
+    if (!low_priority_queue_.empty()) schedule(low_priority_queue_.front());
     run_queues(&StepScheduler::run_round_step);
+  }
   may_have_steps_ = may_have_steps_ && step_scheduler_->has_steps();
   return has_work;
 }

@@ -1,6 +1,7 @@
 #include "io/step_scheduler.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace twinblock {
 namespace {
@@ -9,6 +10,8 @@ constexpr Duration kShortStepPeriod = 100ms;
 // The minimum shares: a round has a quarter of the latency bytes before it, and background a fifth of that.
 constexpr size_t kLatencyBytesPerRoundByte = 4;
 constexpr int64_t kBulkBytesPerBackgroundByte = 4;
+// For the work outside steps.
+constexpr size_t kIterationCostBytes = 8 << 10;
 
 }  // namespace
 
@@ -46,10 +49,12 @@ bool StepScheduler::run_latency_step() {
 }
 
 bool StepScheduler::begin_round(bool has_pending_events) {
-  // Events that arrived during a short iteration go first, but not twice in a row, so no class starves.
-  has_skipped_round_ = has_pending_events && !has_skipped_round_ && latency_bytes_ < kShortStepBytes;
-  round_budget_bytes_ = std::max(get_step_bytes(), latency_bytes_ / kLatencyBytesPerRoundByte);
-  return !has_skipped_round_;
+  // Events that arrived meanwhile go first, until the other classes are due their minimum share.
+  bytes_since_round_ += std::max(latency_bytes_, kIterationCostBytes);
+  if (has_pending_events && bytes_since_round_ < kLatencyBytesPerRoundByte * kShortStepBytes) return false;
+  round_budget_bytes_ =
+      std::max(get_step_bytes(), std::exchange(bytes_since_round_, 0) / kLatencyBytesPerRoundByte);
+  return true;
 }
 
 bool StepScheduler::run_round_step() {

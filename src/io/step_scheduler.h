@@ -53,7 +53,7 @@ class StepScheduler {
   size_t round_budget_bytes_ = 0;
   // Bulk bytes that may still run before the next background step.
   int64_t bulk_credit_bytes_ = 0;
-  bool has_skipped_round_ = false;
+  size_t bytes_since_round_ = 0;
 };
 
 // Continues the task in a step that costs `cost_bytes`.

@@ -44,8 +44,10 @@ Task<Status> SpaceReservations::reserve_space(BlockRange range, Version version,
 void SpaceReservations::release_space(const BlockRange& range, Version version) {
   if (reservations_.empty()) [[likely]]
     return;
-  if (const auto entry = reservations_.extract({range.segment, range.first_block, version})) {
-    state_.budget.reserved_block_count -= entry.mapped().block_count.value_or(0);
+  if (const auto entry = reservations_.find({range.segment, range.first_block, version});
+      entry != reservations_.end()) {
+    state_.budget.reserved_block_count -= entry->second.block_count.value_or(0);
+    reservations_.erase(entry);
     space_.notify_free_space();
   }
 }
@@ -126,7 +128,7 @@ Task<Status> SpaceReservations::wait_for_capacity(BlockRange range, uint64_t blo
 
 void SpaceReservations::remove_expired_reservations() {
   const TimePoint now = state_.environment.get_time();
-  std::erase_if(reservations_, [&](const auto& entry) {
+  boost::unordered::erase_if(reservations_, [&](const auto& entry) {
     if (entry.second.expiry_time > now) return false;
     state_.budget.reserved_block_count -= entry.second.block_count.value_or(0);
     return true;
@@ -134,6 +136,7 @@ void SpaceReservations::remove_expired_reservations() {
   space_.notify_free_space();
   if (reservations_.empty()) {
     TWINBLOCK_CHECK(state_.budget.reserved_block_count == 0);
+    reservations_.rehash(0);
   } else {
     state_.environment.arm_timer(expiry_timer_, now + kExpiryCheckInterval);
   }

@@ -1,7 +1,7 @@
 // C7: the capacity that is held for announced writes. It is in memory only.
 #pragma once
 
-#include <map>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <tuple>
 
 #include "store/space_manager.h"
@@ -22,6 +22,12 @@ class SpaceReservations {
 
  private:
   using Key = std::tuple<SegmentId, uint32_t, Version>;
+  struct KeyHash {
+    size_t operator()(const Key& key) const {
+      return hash_value(std::get<SegmentId>(key)) + std::get<Version>(key).minor * 0x9e3779b1 +
+             (uint64_t{std::get<uint32_t>(key)} << 32) + std::get<Version>(key).major;
+    }
+  };
   struct Reservation {
     std::optional<uint64_t> block_count;  // Empty until it is granted.
     TimePoint expiry_time;
@@ -34,7 +40,7 @@ class SpaceReservations {
 
   StoreState& state_;
   SpaceManager& space_;
-  std::map<Key, Reservation> reservations_;
+  boost::unordered_flat_map<Key, Reservation, KeyHash> reservations_;
   Callback expiry_callback_{[this] { remove_expired_reservations(); }};
   Timer expiry_timer_{expiry_callback_};
 };

@@ -10,10 +10,10 @@ namespace {
 constexpr uint64_t kBurstBytes = 128 << 10;
 // About the throughput of a shard. Any flow could have used its idle time.
 constexpr int64_t kIdleBytesPerMicrosecond = 400;
-// A node's batch of small writes stays whole.
+// In the latency class, a node's batch of small writes stays whole.
 constexpr size_t kSmallRequestReadBytes = 68 << 10;
 // For the header, the runs and the TLS records around the data of one step.
-constexpr size_t kMessageOverheadBytes = 1 << 10;
+constexpr size_t kMessageOverheadBytes = 2 << 10;
 // After this many requests for one drive, a flow no longer waits for the other drives.
 constexpr uint8_t kSingleDriveRequestCount = 32;
 // A drive that completes nothing may be hung, or may need a settle message that is still in a socket.
@@ -31,8 +31,7 @@ void ShardScheduler::Flow::schedule_receive(Runnable& receive) {
 size_t ShardScheduler::Flow::get_receive_limit_bytes() {
   if (should_inject_fault("target_short_receive"))
     return 1 + scheduler_.environment_.get_random().draw_below(2 * kBlockSize);
-  const size_t step_bytes = scheduler_.steps_.get_step_bytes() + kMessageOverheadBytes;
-  return has_bulk_requests_ ? step_bytes : std::max(step_bytes, kSmallRequestReadBytes);
+  return scheduler_.get_step_limit_bytes();
 }
 
 void ShardScheduler::Flow::record_receive(size_t size_bytes, bool has_more_input) {
@@ -57,8 +56,8 @@ void ShardScheduler::Flow::record_request(size_t drive_index, VolumeId volume_id
 }
 
 bool ShardScheduler::Flow::try_charge_step(size_t cost_bytes) {
-  const size_t limit_bytes = std::max(scheduler_.steps_.get_step_bytes(), kSmallRequestReadBytes);
-  if (scheduler_.running_cost_bytes_ + cost_bytes > limit_bytes) return false;
+  if (scheduler_.running_cost_bytes_ + cost_bytes > scheduler_.get_step_limit_bytes() + kRequestPriceBytes)
+    return false;
   scheduler_.charge_flow(*this, cost_bytes);
   return true;
 }
@@ -84,6 +83,11 @@ ShardScheduler::ShardScheduler(Environment& environment)
 
 void ShardScheduler::add_drive(FairQueue& queue) { lanes_.emplace_back(*this, &queue); }
 
+size_t ShardScheduler::get_step_limit_bytes() const {
+  const size_t step_bytes = steps_.get_step_bytes() + kMessageOverheadBytes;
+  return running_class_ == IoClass::kBulk ? step_bytes : std::max(step_bytes, kSmallRequestReadBytes);
+}
+
 void ShardScheduler::enqueue_flow(Flow& flow) {
   const Duration idle_time = environment_.get_total_idle_time();
   const Duration new_idle_time =
@@ -92,7 +96,9 @@ void ShardScheduler::enqueue_flow(Flow& flow) {
   flow.start_time_ = std::max(flow.start_time_, virtual_time_);
   const bool is_bulk = flow.has_bulk_requests_ || flow.start_time_ > virtual_time_ + kBurstBytes;
   const IoClass io_class = is_bulk ? IoClass::kBulk : IoClass::kLatency;
-  if (is_bulk) ++bulk_flow_counts_[flow.counted_volume_id_.emplace(flow.volume_id_)];
+  flow.queued_class_ = io_class;
+  flow.queued_volume_id_ = flow.volume_id_;
+  ++volume_flow_counts_[flow.volume_id_];
   ++flow_counts_[to_integer(io_class)];
   lanes_[flow.lane_index_].queues[to_integer(io_class)].insert(flow);
   schedule_step(io_class);
@@ -101,10 +107,9 @@ void ShardScheduler::enqueue_flow(Flow& flow) {
 void ShardScheduler::dequeue_flow(Flow& flow) {
   if (!flow.is_linked()) return;
   flow.unlink();
-  --flow_counts_[to_integer(flow.counted_volume_id_ ? IoClass::kBulk : IoClass::kLatency)];
-  if (!flow.counted_volume_id_) return;
-  const auto entry = bulk_flow_counts_.find(*std::exchange(flow.counted_volume_id_, std::nullopt));
-  if (--entry->second == 0) bulk_flow_counts_.erase(entry);
+  --flow_counts_[to_integer(flow.queued_class_)];
+  const auto entry = volume_flow_counts_.find(flow.queued_volume_id_);
+  if (--entry->second == 0) volume_flow_counts_.erase(entry);
 }
 
 void ShardScheduler::schedule_steps() {
@@ -154,7 +159,9 @@ void ShardScheduler::run_step(IoClass io_class) {
   Flow* const flow = find_next_flow(io_class);
   if (flow == nullptr) return on_backlog_();
   dequeue_flow(*flow);
-  if (flow->start_time_ > virtual_time_ + kBurstBytes) virtual_time_ = flow->start_time_ - kBurstBytes;
+  // The minimum share of the bulk class must not give credit to flows that saturate the latency class.
+  if (flow->start_time_ > virtual_time_ + kBurstBytes && flow_counts_[to_integer(IoClass::kLatency)] == 0)
+    virtual_time_ = flow->start_time_ - kBurstBytes;
   flow->has_more_input_ = false;
   if (flow->is_waiting()) {
     running_class_ = io_class;
@@ -173,18 +180,15 @@ void ShardScheduler::run_step(IoClass io_class) {
 void ShardScheduler::charge_flow(Flow& flow, size_t cost_bytes) {
   steps_.charge_step(cost_bytes);
   running_cost_bytes_ += cost_bytes;
-  const auto entry =
-      bulk_flow_counts_.empty() ? bulk_flow_counts_.end() : bulk_flow_counts_.find(flow.volume_id_);
-  const uint64_t duration =
-      entry == bulk_flow_counts_.end()
-          ? cost_bytes
-          : get_virtual_duration(cost_bytes, {.volume_flow_count = entry->second + 1,
-                                              .volume_count = bulk_flow_counts_.size(),
-                                              .flow_count = flow_counts_[to_integer(IoClass::kBulk)] + 1});
   // The key of a queued flow must not change.
   const bool is_queued = flow.is_linked();
   dequeue_flow(flow);
-  flow.start_time_ += duration;
+  const auto entry = volume_flow_counts_.find(flow.volume_id_);
+  const bool has_other_flows = entry != volume_flow_counts_.end();
+  flow.start_time_ += get_virtual_duration(
+      cost_bytes, {.volume_flow_count = (has_other_flows ? entry->second : 0) + 1,
+                   .volume_count = volume_flow_counts_.size() + (has_other_flows ? 0 : 1),
+                   .flow_count = flow_counts_[0] + flow_counts_[1] + 1});
   if (is_queued) enqueue_flow(flow);
 }
 

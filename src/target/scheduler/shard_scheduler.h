@@ -1,7 +1,7 @@
 // T8: shares the CPU time of a shard among its connections, and keeps a backlog in their sockets.
 //
 // Flows are served in the order of start-time fair queuing. A step costs its bytes of data plus one request
-// price, times a factor for a volume that several flows with a backlog use. Virtual time follows the flows
+// price, times a factor for a volume that several waiting flows use. Virtual time follows the flows
 // with a backlog, and also advances while the shard is idle. A flow that is at most a burst ahead of it and
 // has small requests is in the latency class. Any other is bulk. A flow whose drive is behind is not served.
 // See docs/internals/scheduler.md.
@@ -54,11 +54,12 @@ class ShardScheduler {
     IntrusiveList<Runnable> steps_;
     uint64_t start_time_ = 0;  // Virtual, of the next step.
     VolumeId volume_id_{};
-    std::optional<VolumeId> counted_volume_id_;  // In bulk_flow_counts_.
+    VolumeId queued_volume_id_{};
     size_t backlog_progress_bytes_ = 0;
     uint32_t lane_index_ = kDrivelessLane;
     uint32_t last_drive_lane_index_ = kDrivelessLane;
     uint8_t same_drive_request_count_ = 0;
+    IoClass queued_class_ = IoClass::kLatency;
     bool has_bulk_requests_ = false;
     bool has_more_input_ = false;
     bool has_uninterrupted_backlog_ = false;
@@ -93,6 +94,8 @@ class ShardScheduler {
   static constexpr uint32_t kAllDrivesLane = 1;
   static constexpr uint32_t kFirstDriveLane = 2;
 
+  // Of the running step.
+  size_t get_step_limit_bytes() const;
   void enqueue_flow(Flow& flow);
   void dequeue_flow(Flow& flow);
   void schedule_steps();
@@ -107,8 +110,8 @@ class ShardScheduler {
   StepScheduler& steps_;
   std::function<void()> on_backlog_ = [] {};
   std::deque<Lane> lanes_;
-  std::array<size_t, 2> flow_counts_{};                           // Of the queued flows, by IoClass.
-  boost::unordered_flat_map<VolumeId, size_t> bulk_flow_counts_;  // Has no zero.
+  std::array<size_t, 2> flow_counts_{};                             // Of the queued flows, by IoClass.
+  boost::unordered_flat_map<VolumeId, size_t> volume_flow_counts_;  // Of the queued flows. Has no zero.
   uint64_t virtual_time_ = 0;
   Duration idle_time_;  // Of the environment, at the last update of virtual_time_.
   IoClass running_class_ = IoClass::kLatency;
