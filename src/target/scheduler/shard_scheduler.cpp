@@ -19,6 +19,8 @@ constexpr uint8_t kSingleDriveRequestCount = 32;
 // A drive that completes nothing may be hung, or may need a settle message that is still in a socket.
 constexpr Duration kMaxDrivePause = 50ms;
 constexpr size_t kMinBacklogFlowCount = 64;
+// With so many bulk flows, throughput matters more than the latency of the others.
+constexpr size_t kMinOverloadFlowCount = 256;
 
 }  // namespace
 
@@ -50,7 +52,9 @@ void ShardScheduler::Flow::record_request(size_t drive_index, VolumeId volume_id
   }
   volume_id_ = volume_id;
   // The second case is a node that has both small and large IO.
-  if (io_class == IoClass::kLatency && (scheduler_.running_class_ == IoClass::kLatency || has_bulk_requests_))
+  const bool is_latency_work =
+      io_class == IoClass::kLatency && (scheduler_.running_class_ == IoClass::kLatency || has_bulk_requests_);
+  if (is_latency_work && scheduler_.flow_counts_[to_integer(IoClass::kBulk)] < kMinOverloadFlowCount)
     scheduler_.steps_.record_latency_work();
   has_bulk_requests_ = io_class != IoClass::kLatency;
 }
