@@ -73,7 +73,7 @@ class ShardScheduler {
   void add_drive(FairQueue& queue);
   size_t get_drive_count() const { return lanes_.size() - kFirstDriveLane; }
   // Whether bulk work is cut short for the sake of latency work.
-  bool has_short_steps() const { return steps_.get_step_bytes() == StepScheduler::kShortStepBytes; }
+  bool has_short_steps() const { return steps_.get_step_bytes() < StepScheduler::kLongStepBytes; }
 
  private:
   using FlowQueue = boost::intrusive::multiset<Flow, boost::intrusive::constant_time_size<false>>;
