@@ -10,8 +10,6 @@ constexpr Duration kShortStepPeriod = 100ms;
 // The minimum shares: a round has a quarter of the latency bytes before it, and background a fifth of that.
 constexpr size_t kLatencyBytesPerRoundByte = 4;
 constexpr int64_t kBulkBytesPerBackgroundByte = 4;
-// For the work outside steps.
-constexpr size_t kIterationCostBytes = 8 << 10;
 
 }  // namespace
 
@@ -49,11 +47,15 @@ bool StepScheduler::run_latency_step() {
 }
 
 bool StepScheduler::begin_round(bool has_pending_events) {
+  if (bytes_since_round_ == 0) first_skip_time_ = iteration_time_;
+  bytes_since_round_ += std::max(latency_bytes_, kMinStepCostBytes);
+  const Duration waiting_time = std::clamp<Duration>(iteration_time_ - first_skip_time_, {}, 1s);
+  const size_t due_bytes = std::max<size_t>(bytes_since_round_, waiting_time * kBytesPerMicrosecond / 1us) /
+                           kLatencyBytesPerRoundByte;
   // Events that arrived meanwhile go first, until the other classes are due their minimum share.
-  bytes_since_round_ += std::max(latency_bytes_, kIterationCostBytes);
-  if (has_pending_events && bytes_since_round_ < kLatencyBytesPerRoundByte * kShortStepBytes) return false;
-  round_budget_bytes_ =
-      std::max(get_step_bytes(), std::exchange(bytes_since_round_, 0) / kLatencyBytesPerRoundByte);
+  if (has_pending_events && due_bytes < kShortStepBytes) return false;
+  bytes_since_round_ = 0;
+  round_budget_bytes_ = std::clamp(due_bytes, get_step_bytes(), kLongStepBytes);
   return true;
 }
 

@@ -17,6 +17,8 @@ class StepScheduler {
   static constexpr size_t kShortStepBytes = 32 << 10;
   static constexpr size_t kLongStepBytes = 256 << 10;
   static constexpr size_t kMinStepCostBytes = 1 << 10;
+  // About what a loop processes. It converts time into cost.
+  static constexpr int64_t kBytesPerMicrosecond = 400;
 
   explicit StepScheduler(Environment& environment) : environment_(environment) {}
 
@@ -54,6 +56,7 @@ class StepScheduler {
   // Bulk bytes that may still run before the next background step.
   int64_t bulk_credit_bytes_ = 0;
   size_t bytes_since_round_ = 0;
+  TimePoint first_skip_time_;  // Valid unless bytes_since_round_ is 0.
 };
 
 // Continues the task in a step that costs `cost_bytes`.

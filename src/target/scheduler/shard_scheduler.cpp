@@ -8,8 +8,6 @@ namespace {
 
 // What a flow may use beyond its fair share before it is demoted.
 constexpr uint64_t kBurstBytes = 128 << 10;
-// About the throughput of a shard. Any flow could have used its idle time.
-constexpr int64_t kIdleBytesPerMicrosecond = 400;
 // In the latency class, a node's batch of small writes stays whole.
 constexpr size_t kSmallRequestReadBytes = 68 << 10;
 // For the header, the runs and the TLS records around the data of one step.
@@ -96,7 +94,8 @@ void ShardScheduler::enqueue_flow(Flow& flow) {
   const Duration idle_time = environment_.get_total_idle_time();
   const Duration new_idle_time =
       std::clamp<Duration>(idle_time - std::exchange(idle_time_, idle_time), {}, 1s);
-  virtual_time_ += new_idle_time * kIdleBytesPerMicrosecond / 1us;
+  // Any flow could have used that time.
+  virtual_time_ += new_idle_time * StepScheduler::kBytesPerMicrosecond / 1us;
   flow.start_time_ = std::max(flow.start_time_, virtual_time_);
   const bool is_bulk = flow.has_bulk_requests_ || flow.start_time_ > virtual_time_ + kBurstBytes;
   const IoClass io_class = is_bulk ? IoClass::kBulk : IoClass::kLatency;

@@ -54,6 +54,17 @@ TEST_F(StepSchedulerTest, BackgroundGetsAFifthOfTheRounds) {
   EXPECT_EQ(run_iterations(10), "cbbbbcbbbb");
 }
 
+TEST_F(StepSchedulerTest, DueTimersPostponeARoundOnlyUntilItsShareIsDue) {
+  Callback busy_work([] {});
+  Timer timer(busy_work);
+  Callback rearm([&] { environment_.arm_timer(timer, TimePoint::min()); });
+  tasks_.spawn(run_backlog(IoClass::kBulk, 'b'));
+  environment_.schedule(rearm);
+  EXPECT_EQ(run_iterations(1), "");
+  environment_.schedule(rearm);
+  EXPECT_EQ(run_iterations(1), "bbbb");
+}
+
 TEST_F(StepSchedulerTest, CancelledStepDoesNotRun) {
   tasks_.spawn(run_backlog(IoClass::kBulk, 'b'));
   EXPECT_TRUE(environment_.has_ready_work());

@@ -146,10 +146,10 @@ TEST_F(ShardSchedulerTest, DriveThatCompletesNothingPausesItsFlowsOnlyBriefly) {
   are_drives_stalled_ = true;
   Connection& connection = add_connection();
   connection.send(8 << 20);
-  run_iterations(200);
+  run_iterations(400);
   EXPECT_GT(connection.unread_bytes, 0);
   environment_.advance_time(50ms);
-  run_iterations(200);
+  run_iterations(400);
   EXPECT_EQ(connection.unread_bytes, 0);
 }
 
@@ -158,7 +158,7 @@ TEST_F(ShardSchedulerTest, SlowDrivePausesNoFlow) {
   are_drives_stalled_ = true;
   Connection& connection = add_connection();
   connection.send(8 << 20);
-  run_iterations(200);
+  run_iterations(400);
   EXPECT_EQ(connection.unread_bytes, 0);
 }
 
