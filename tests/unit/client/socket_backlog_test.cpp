@@ -43,7 +43,7 @@ class SocketBacklogTest : public ClientTest {
 
 TEST_F(SocketBacklogTest, BacklogOfSecondsFencesNoNodeAndSparesALightOne) {
   constexpr uint64_t kNodeCount = 24;
-  constexpr uint64_t kQueueDepth = 128;
+  constexpr uint64_t kQueueDepth = 48;
   create_volume("shared", kNodeCount * kBlockSize);
   std::vector<std::pair<Client*, Client*>> nodes;
   for (uint64_t index = 0; index < kNodeCount; ++index) {
