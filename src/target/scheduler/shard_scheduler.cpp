@@ -8,7 +8,11 @@ namespace {
 
 // What a flow may use beyond its fair share before it is demoted.
 constexpr uint64_t kBurstBytes = 128 << 10;
-// In the latency class, a node's batch of small writes stays whole.
+// The writers of a shared volume arrive in waves, and each has regained its burst by then.
+constexpr size_t kMaxLatencyFlowsPerVolume = 2;
+// A flow near the limit of its share would otherwise shorten its own steps.
+constexpr int kHeavyStepCount = 64;
+// A node's batch of small writes stays whole.
 constexpr size_t kSmallRequestReadBytes = 68 << 10;
 // For the header, the runs and the TLS records around the data of one step.
 constexpr size_t kMessageOverheadBytes = 2 << 10;
@@ -28,10 +32,15 @@ void ShardScheduler::Flow::schedule_receive(Runnable& receive) {
   if (!is_linked()) scheduler_.enqueue_flow(*this);
 }
 
+size_t ShardScheduler::Flow::get_step_limit_bytes() const {
+  const size_t step_bytes = scheduler_.steps_.get_step_bytes() + kMessageOverheadBytes;
+  return has_bulk_requests_ ? step_bytes : std::max(step_bytes, kSmallRequestReadBytes);
+}
+
 size_t ShardScheduler::Flow::get_receive_limit_bytes() {
   if (should_inject_fault("target_short_receive"))
     return 1 + scheduler_.environment_.get_random().draw_below(2 * kBlockSize);
-  return scheduler_.get_step_limit_bytes();
+  return get_step_limit_bytes();
 }
 
 void ShardScheduler::Flow::record_receive(size_t size_bytes, bool has_more_input) {
@@ -51,15 +60,14 @@ void ShardScheduler::Flow::record_request(size_t drive_index, VolumeId volume_id
   volume_id_ = volume_id;
   // The second case is a node that has both small and large IO.
   const bool is_latency_work =
-      io_class == IoClass::kLatency && (scheduler_.running_class_ == IoClass::kLatency || has_bulk_requests_);
+      io_class == IoClass::kLatency && (heavy_step_count_ == 0 || has_bulk_requests_);
   if (is_latency_work && scheduler_.flow_counts_[to_integer(IoClass::kBulk)] < kMinOverloadFlowCount)
     scheduler_.steps_.record_latency_work();
   has_bulk_requests_ = io_class != IoClass::kLatency;
 }
 
 bool ShardScheduler::Flow::try_charge_step(size_t cost_bytes) {
-  if (scheduler_.running_cost_bytes_ + cost_bytes > scheduler_.get_step_limit_bytes() + kRequestPriceBytes)
-    return false;
+  if (scheduler_.running_cost_bytes_ + cost_bytes > get_step_limit_bytes() + kRequestPriceBytes) return false;
   scheduler_.charge_flow(*this, cost_bytes);
   return true;
 }
@@ -85,11 +93,6 @@ ShardScheduler::ShardScheduler(Environment& environment)
 
 void ShardScheduler::add_drive(FairQueue& queue) { lanes_.emplace_back(*this, &queue); }
 
-size_t ShardScheduler::get_step_limit_bytes() const {
-  const size_t step_bytes = steps_.get_step_bytes() + kMessageOverheadBytes;
-  return running_class_ == IoClass::kBulk ? step_bytes : std::max(step_bytes, kSmallRequestReadBytes);
-}
-
 void ShardScheduler::enqueue_flow(Flow& flow) {
   const Duration idle_time = environment_.get_total_idle_time();
   const Duration new_idle_time =
@@ -97,11 +100,13 @@ void ShardScheduler::enqueue_flow(Flow& flow) {
   // Any flow could have used that time.
   virtual_time_ += new_idle_time * StepScheduler::kBytesPerMicrosecond / 1us;
   flow.start_time_ = std::max(flow.start_time_, virtual_time_);
-  const bool is_bulk = flow.has_bulk_requests_ || flow.start_time_ > virtual_time_ + kBurstBytes;
-  const IoClass io_class = is_bulk ? IoClass::kBulk : IoClass::kLatency;
+  const size_t volume_flow_count = ++volume_flow_counts_[flow.volume_id_];
+  const bool is_heavy = flow.start_time_ > virtual_time_ + kBurstBytes ||
+                        (volume_flow_count > kMaxLatencyFlowsPerVolume && flow.volume_id_ != VolumeId{});
+  flow.heavy_step_count_ = is_heavy ? kHeavyStepCount : std::max(flow.heavy_step_count_ - 1, 0);
+  const IoClass io_class = is_heavy || flow.has_bulk_requests_ ? IoClass::kBulk : IoClass::kLatency;
   flow.queued_class_ = io_class;
   flow.queued_volume_id_ = flow.volume_id_;
-  ++volume_flow_counts_[flow.volume_id_];
   ++flow_counts_[to_integer(io_class)];
   lanes_[flow.lane_index_].queues[to_integer(io_class)].insert(flow);
   schedule_step(io_class);
@@ -167,7 +172,6 @@ void ShardScheduler::run_step(IoClass io_class) {
     virtual_time_ = flow->start_time_ - kBurstBytes;
   flow->has_more_input_ = false;
   if (flow->is_waiting()) {
-    running_class_ = io_class;
     running_cost_bytes_ = 0;
     charge_flow(*flow, kRequestPriceBytes);
     Runnable& step = flow->steps_.front();

@@ -49,6 +49,7 @@ class ShardScheduler {
 
    private:
     friend class ShardScheduler;
+    size_t get_step_limit_bytes() const;
 
     ShardScheduler& scheduler_;
     IntrusiveList<Runnable> steps_;
@@ -59,6 +60,7 @@ class ShardScheduler {
     uint32_t lane_index_ = kDrivelessLane;
     uint32_t last_drive_lane_index_ = kDrivelessLane;
     uint8_t same_drive_request_count_ = 0;
+    uint8_t heavy_step_count_ = 0;  // Its small requests do not shorten the rounds for this many steps.
     IoClass queued_class_ = IoClass::kLatency;
     bool has_bulk_requests_ = false;
     bool has_more_input_ = false;
@@ -94,8 +96,6 @@ class ShardScheduler {
   static constexpr uint32_t kAllDrivesLane = 1;
   static constexpr uint32_t kFirstDriveLane = 2;
 
-  // Of the running step.
-  size_t get_step_limit_bytes() const;
   void enqueue_flow(Flow& flow);
   void dequeue_flow(Flow& flow);
   void schedule_steps();
@@ -114,7 +114,6 @@ class ShardScheduler {
   boost::unordered_flat_map<VolumeId, size_t> volume_flow_counts_;  // Of the queued flows. Has no zero.
   uint64_t virtual_time_ = 0;
   Duration idle_time_;  // Of the environment, at the last update of virtual_time_.
-  IoClass running_class_ = IoClass::kLatency;
   size_t running_cost_bytes_ = 0;
   Callback latency_step_{[this] { run_step(IoClass::kLatency); }};
   Callback bulk_step_{[this] { run_step(IoClass::kBulk); }};

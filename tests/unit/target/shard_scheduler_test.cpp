@@ -94,6 +94,27 @@ TEST_F(ShardSchedulerTest, LightConnectionIsReadInTheNextIterationBesideHotOnes)
   }
 }
 
+TEST_F(ShardSchedulerTest, WaveOfASharedVolumeDoesNotDelayALightConnection) {
+  for (int index = 0; index < 64; ++index) add_connection(VolumeId{1}).send(kBlockSize);
+  run_iterations(100);
+  environment_.advance_time(1ms);
+  for (Connection& connection : connections_) connection.send(32 << 10);
+  Connection& light = add_connection();
+  light.send(kBlockSize);
+  EXPECT_LT(run_iterations(1), 128 << 10);
+  EXPECT_EQ(light.unread_bytes, 0);
+}
+
+TEST_F(ShardSchedulerTest, HeavyConnectionDoesNotShortenItsOwnSteps) {
+  Connection& connection = add_connection();
+  for (int index = 0; index < 20; ++index) {
+    environment_.advance_time(10ms);
+    connection.send(1 << 20);
+    run_iterations(20);
+  }
+  EXPECT_FALSE(scheduler_.has_short_steps());
+}
+
 TEST_F(ShardSchedulerTest, LargeRequestsAreReadInShortStepsOnlyBesideSmallOnes) {
   Connection& bulk = add_connection();
   bulk.io_class = IoClass::kBulk;
