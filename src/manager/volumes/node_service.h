@@ -64,7 +64,8 @@ class NodeService {
   Task<Result<AttachAttempt>> decide_attach(SessionId session_id, const pb::AttachRequest& request,
                                             TimePoint deadline);
   Status cancel_attach(SessionId session_id, const pb::AttachRequest& request);
-  Status execute_reservation_command(const Attachment& attachment, const pb::ReservationRequest& request);
+  Status execute_reservation_command(const Attachment& attachment, const PeerIdentity& peer,
+                                     const pb::ReservationRequest& request);
   Task<> wait_for_access_confirmations(std::shared_ptr<Volume> volume, bool includes_preempted);
 
   ClusterState& state_;

@@ -11,9 +11,19 @@ namespace twinblock {
 namespace {
 
 constexpr size_t kMaxQueuedBytes = 16 << 20;
+// Nodes attach whether or not the log is blocked, and must leave space for the administrators' entries.
+constexpr size_t kMaxQueuedBytesForAccessEvents = 12 << 20;
 constexpr size_t kMaxLoggedRequestBytes = 64 << 10;
 // A hung disk must not keep a fence from succeeding.
 constexpr Duration kWriteTimeout = 5s;
+
+// Returns the field that names the entry, or 0.
+int find_command_field_number(const pb::AdminRequest& request) {
+  if (request.command_case() != pb::AdminRequest::COMMAND_NOT_SET) return request.command_case();
+  if (request.has_preempt_volume()) return pb::AdminRequest::kPreemptVolumeFieldNumber;
+  if (request.has_attach_volume()) return pb::AdminRequest::kAttachVolumeFieldNumber;
+  return request.has_preempt_reservation() ? pb::AdminRequest::kPreemptReservationFieldNumber : 0;
+}
 
 }  // namespace
 
@@ -23,7 +33,10 @@ AuditLog::AuditLog(UringEnvironment& environment, std::string path)
 Status AuditLog::check_writable() const { return append_to_file(path_, ""); }
 
 void AuditLog::append_entry(const PeerIdentity& peer, const pb::AdminRequest& request, const Status& result) {
-  if (queued_lines_.size() > kMaxQueuedBytes) {
+  const int field_number = find_command_field_number(request);
+  const bool is_access_event = field_number == pb::AdminRequest::kAttachVolumeFieldNumber ||
+                               field_number == pb::AdminRequest::kPreemptReservationFieldNumber;
+  if (queued_lines_.size() > (is_access_event ? kMaxQueuedBytesForAccessEvents : kMaxQueuedBytes)) {
     ++dropped_count_;
     return;
   }
@@ -31,9 +44,6 @@ void AuditLog::append_entry(const PeerIdentity& peer, const pb::AdminRequest& re
                 {"principal", format_principal(peer)},
                 {"serial", std::to_string(peer.certificate_serial)},
                 {"result", get_error_name(result.get_code())}};
-  int field_number = request.command_case();
-  if (field_number == pb::AdminRequest::COMMAND_NOT_SET && request.has_preempt_volume())
-    field_number = pb::AdminRequest::kPreemptVolumeFieldNumber;
   if (const auto* command = pb::AdminRequest::descriptor()->FindFieldByNumber(field_number)) {
     entry["command"] = command->name();
     if (request.ByteSizeLong() <= kMaxLoggedRequestBytes)
