@@ -52,6 +52,7 @@ Status authorize_message(const PeerIdentity& peer, const pb::ControlMessage& mes
       [[fallthrough]];
     case pb::ControlMessage::kNodeReport:
     case pb::ControlMessage::kActivityReport:
+    case pb::ControlMessage::kHoldReport:
     case pb::ControlMessage::kDetachRequest:
     case pb::ControlMessage::kReservationRequest:
     case pb::ControlMessage::kAttachmentQuery:

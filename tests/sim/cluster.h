@@ -53,6 +53,8 @@ class ManagerNode final : public Node {
       : Node(context, name, Role::kManager), metadata_(metadata) {}
 
   bool is_leader() const { return manager_ && manager_->is_leader(); }
+  // Precondition: is_leader().
+  manager::CutService& get_cut_service() const { return *manager_->find_cut_service(); }
 
  private:
   void start_program() override;

@@ -34,6 +34,8 @@ RunOptions get_search_options(const std::string& mark) {
       {"suspect_blocks_lost", {.allowed_faults = {"transient_map_rot"}, .destroys_data = true}},
       {"torn_block_accepted", {.allowed_faults = {"torn_commit"}}},
   };
+  // Seeds of scenario version 1 get this fault only on request.
+  if (mark.starts_with("s7_") || mark.starts_with("s8_")) return {.allowed_faults = {"write_hold"}};
   const auto entry = kOptions.find(mark);
   return entry == kOptions.end() ? RunOptions() : entry->second;
 }

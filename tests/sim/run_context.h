@@ -76,6 +76,7 @@ class RunContext final : public SimulationHooks, public history::Recorder {
   std::array<uint64_t, kTriggerCount> trigger_counts{};
   // The two ends of the message that fired a trigger last, which later faults prefer.
   std::array<std::pair<const Process*, const Process*>, kTriggerCount> trigger_links{};
+  std::map<int, uint64_t> hold_step_counts;  // Of the requests on the wire, by pb::HoldStep.
   bool are_faults_active = false;
   // A run has at most one fault after its final reads. The damage log does not describe it.
   bool has_final_fault = false;

@@ -125,7 +125,9 @@ void WireMonitor::observe_bytes(const Process& source, const Process& destinatio
     if (is_tracing && !message.has_ping())
       spdlog::trace("-> {} {}", destination.get_name(), message.ShortDebugString());
     observe_control_message(destination, message);
-    resume_audit_.observe_control_message(is_manager(source) ? destination : source, message);
+    const Process& peer = is_manager(source) ? destination : source;
+    resume_audit_.observe_control_message(peer, message);
+    hold_audit_.observe_control_message(peer, message);
   }
 }
 
@@ -174,6 +176,7 @@ void WireMonitor::observe_request(const Process& destination, const DataRequest&
   if (opcode != Opcode::kWrite && opcode != Opcode::kLockedWrite) return;
   context_.fire_trigger(Trigger::kWrite, &destination);
   audit_.observe_write(request);
+  hold_audit_.observe_write(request.header);
 }
 
 }  // namespace twinblock::sim

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "sim/hold_audit.h"
 #include "sim/resume_audit.h"
 #include "sim/write_audit.h"
 
@@ -22,6 +23,7 @@ class WireMonitor {
   WriteAudit& audit_;
   std::set<const Process*> handover_successors_;  // The messages of other targets are not parsed.
   ResumeAudit resume_audit_{context_};
+  HoldAudit hold_audit_{context_};
 };
 
 }  // namespace twinblock::sim

@@ -4,6 +4,7 @@
 
 #include "base/simulation_hooks.h"
 #include "protocol/fence_timeout.h"
+#include "protocol/hold_times.h"
 
 namespace twinblock {
 namespace {
@@ -70,6 +71,7 @@ AttachmentControl::~AttachmentControl() {
 
 void AttachmentControl::apply_shared_changes() {
   if (!link_->take_change()) return;
+  write_gate_.notify_waiters();
   if (is_queue()) update_state(*link_->get_volume_state());
   if (const WriteAccess access = link_->get_access(); access != access_) set_access(access);
   apply_shared_fence();
@@ -162,6 +164,22 @@ void AttachmentControl::update_state(const pb::VolumeState& state) {
   }
 }
 
+void AttachmentControl::switch_to_layer(LayerNumber layer) {
+  LayerList layers = get_layers();
+  if (layers.get_prepared_layer() != layer) return;
+  layers.switch_to_prepared_layer();
+  adopt_layers(layers);
+  // S8: a writer that has missed the release must be refused by all replicas, before it has sent a write.
+  if (mode_ != pb::ATTACHMENT_MODE_SHARED || !is_rule_enabled(ProtocolRule::kS8ProbeGroups)) return;
+  for (const auto& [group_id, channel] : channels_) io_state_.background_tasks.spawn(switch_group(*channel));
+}
+
+// After a failure, the published record switches the replicas.
+Task<> AttachmentControl::switch_group(GroupChannel& channel) {
+  const IoContext io(io_state_.requester, io_state_.clock, io_state_.clock.observe_time() + kHoldExpiryDelay);
+  std::ignore = co_await channel.switch_replicas(io, get_volume_id());
+}
+
 WriteAccess AttachmentControl::update_access(const std::function<WriteAccess(const WriteAccess&)>& update) {
   return link_ ? link_->update_access(update) : update(access_);
 }
@@ -192,6 +210,7 @@ void AttachmentControl::stop_io(std::string_view reason) {
   }
   fence_notification_.notify_all();
   limits_.end_all_waits();
+  write_gate_.notify_waiters();
   on_io_stopped_();
   environment_.schedule(group_release_);
 }

@@ -11,6 +11,7 @@
 #include "client/control/node_services.h"
 #include "client/control/reservation_window.h"
 #include "client/io/volume_limits.h"
+#include "client/io/write_gate.h"
 #include "client/mirror/group_channel.h"
 #include "client/queues/shared_attachment.h"
 #include "protocol/control_channel.h"
@@ -87,6 +88,8 @@ class AttachmentControl {
   const LayerList& get_layers() { return io_state_.layer_view.get_layers(); }
   // Merges `layers` into that list. IO that starts later uses the result, on any queue (Q3).
   void adopt_layers(const LayerList& layers) { io_state_.layer_view.adopt_layers(layers); }
+  // S8. Precondition: `layer` is live or prepared in that list.
+  void switch_to_layer(LayerNumber layer);
   // Fails all started and future IO (C2).
   void fence(std::string_view reason);
   // Opens the connections and takes the exclusive tokens, so that the first IO is not slower than others.
@@ -111,6 +114,7 @@ class AttachmentControl {
   // For IoQueue.
   AttachmentIoState& get_io_state() { return io_state_; }
   VolumeLimits& get_limits() { return limits_; }
+  WriteGate& get_write_gate() { return write_gate_; }
   LoadMeter& get_load_meter() { return load_meter_; }
   uint64_t get_size_bytes() const { return size_bytes_; }
   const VolumeLayout& get_layout() const { return *layout_; }
@@ -144,6 +148,7 @@ class AttachmentControl {
   Task<> track_fence();
   void end_fence_wait(bool is_confirmed);
   Task<> contact_group(GroupChannel& channel, TimePoint deadline, bool* has_failed = nullptr);
+  Task<> switch_group(GroupChannel& channel);
   void release_groups();
 
   NodeServices& node_;
@@ -158,6 +163,7 @@ class AttachmentControl {
   size_t started_io_count_ = 0;
   size_t keepalive_count_ = 0;
   VolumeLimits limits_{environment_, link_ ? &link_->get_shared()->rates : nullptr};
+  WriteGate write_gate_{environment_, link_.get()};
   WaitQueue fence_notification_{environment_};
   WaitQueue idle_notification_{environment_};
   std::optional<VolumeLayout> layout_;

@@ -5,6 +5,7 @@
 #include "base/version.h"
 #include "client/control/attach_call.h"
 #include "client/control/delegated_repairs.h"
+#include "client/control/hold_responder.h"
 #include "client/control/shard_probe.h"
 #include "client/control/target_reporter.h"
 #include "client/io/volume_attachment.h"
@@ -119,6 +120,7 @@ class Node final : public MultiQueueNode,
 
   Task<Result<std::unique_ptr<VolumeAttachment>>> create_attachment(const AttachOptions& options,
                                                                     AttachCall& call);
+  AttachmentControl* find_attachment(AttachmentId attachment_id) const;
   void send_to_manager(const pb::ControlMessage& message);
   void register_node();
   void apply_delta(const pb::TopologyDelta& delta);
@@ -148,6 +150,8 @@ class Node final : public MultiQueueNode,
   IoMetrics read_metrics_;
   IoMetrics write_metrics_;
   DelegatedRepairs delegated_repairs_;
+  HoldResponder holds_{environment_, std::bind_front(&Node::find_attachment, this),
+                       std::bind_front(&Node::send_to_manager, this)};
   ManagerConnection manager_;
   TaskScope tasks_;
   Duration cancellation_timeout_{};
@@ -262,6 +266,11 @@ Task<Result<pb::NodeRecordReply>> Node::access_node_record(pb::NodeRecordRequest
   co_return std::move(*reply->mutable_node_record_reply());
 }
 
+AttachmentControl* Node::find_attachment(AttachmentId attachment_id) const {
+  const auto entry = attachments_.find(attachment_id);
+  return entry == attachments_.end() ? nullptr : &entry->second->get_control();
+}
+
 void Node::send_to_manager(const pb::ControlMessage& message) {
   if (!manager_.is_connected()) return;
   ++manager_message_count_;
@@ -316,6 +325,7 @@ void Node::register_node() {
 
 void Node::on_leader_message(pb::ControlMessage& message) {
   ++manager_message_count_;
+  if (message.has_hold_request()) holds_.handle_request(message.hold_request());
   if (!message.has_topology_delta()) return;
   const std::shared_ptr<const pb::TopologyDelta> delta(message.release_topology_delta());
   for (DeltaLog& log : delta_logs_) log.deltas.push_back(delta);

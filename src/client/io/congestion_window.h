@@ -31,6 +31,12 @@ class CongestionWindow {
     Task<> wait_for_admission(TimePoint deadline);
     // Admits a waiting or running IO without counting it, because it waits for an outage and not for a drive.
     void exempt_from_limit();
+    // Gives up the admission, for an IO that is about to wait for something else. It may then wait for
+    // another.
+    void withdraw() {
+      exempt_from_limit();
+      is_exempt_ = false;
+    }
 
    private:
     friend class CongestionWindow;

@@ -23,9 +23,20 @@ SharedChannel& AttachmentLink::get_channel(GroupId group_id) {
   return shared_->channels_[group_id];
 }
 
+void AttachmentLink::notify_link() {
+  if (!has_change_.exchange(true)) mailbox_.get_sender().send(on_change_);
+}
+
 void AttachmentLink::notify_other_links() {
   for (AttachmentLink* link : shared_->links_) {
-    if (link != this && !link->has_change_.exchange(true)) link->mailbox_.get_sender().send(link->on_change_);
+    if (link != this) link->notify_link();
+  }
+}
+
+void AttachmentLink::notify_node_thread() {
+  const std::lock_guard lock(shared_->mutex_);
+  for (AttachmentLink* link : shared_->links_) {
+    if (!link->is_queue_) link->notify_link();
   }
 }
 

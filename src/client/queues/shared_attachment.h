@@ -10,6 +10,7 @@
 
 #include "client/control/client_node.h"
 #include "client/io/volume_limits.h"
+#include "client/io/write_gate.h"
 #include "client/mirror/write_state.h"
 #include "client/mirror/written_block_cache.h"
 #include "client/queues/epoch_exchange.h"
@@ -41,11 +42,12 @@ class SharedAttachment {
   WrittenBlockCache written_blocks{true};
   SharedLayerList layers;
   VolumeLimits::Rates rates{true};
+  alignas(kCacheLineBytes) SharedWriteGate write_gate{true};  // Each write of each queue loads it.
 
  private:
   friend class AttachmentLink;
 
-  std::atomic<bool> is_fenced_ = false;
+  alignas(kCacheLineBytes) std::atomic<bool> is_fenced_ = false;
   std::mutex mutex_;
   std::string fence_reason_;
   std::optional<bool> detach_result_;
@@ -73,6 +75,8 @@ class AttachmentLink {
 
   // Whether another thread has published anything since the last call. Initially true.
   bool take_change() { return has_change_ && has_change_.exchange(false); }
+  // Call on a queue's thread, after a change that concerns no other queue.
+  void notify_node_thread();
   // Call after a change to a channel or the rates. The next four call it by themselves.
   void notify_other_threads();
   void publish_volume_state(const pb::VolumeState& state);
@@ -89,7 +93,9 @@ class AttachmentLink {
   std::optional<bool> get_detach_result() const;
 
  private:
-  void notify_other_links();  // Precondition: shared_->mutex_ is held.
+  // Precondition of both: shared_->mutex_ is held.
+  void notify_link();
+  void notify_other_links();
 
   std::shared_ptr<SharedAttachment> shared_;
   bool is_queue_;

@@ -5,6 +5,7 @@
 #include <boost/intrusive/set.hpp>
 
 #include "manager/request_admission.h"
+#include "manager/snapshots/cut_service.h"
 #include "manager/state/cluster_state.h"
 #include "manager/volumes/attachment_registry.h"
 #include "manager/volumes/volume_reconciler.h"
@@ -16,8 +17,9 @@ constexpr Duration kRequestTimeout = 25s;
 
 class NodeService {
  public:
-  NodeService(ClusterState& state, AttachmentRegistry& registry, VolumeReconciler& reconciler, Outbox& outbox)
-      : state_(state), registry_(registry), reconciler_(reconciler), outbox_(outbox) {}
+  NodeService(ClusterState& state, AttachmentRegistry& registry, VolumeReconciler& reconciler,
+              CutService& cuts, Outbox& outbox)
+      : state_(state), registry_(registry), reconciler_(reconciler), cuts_(cuts), outbox_(outbox) {}
 
   // Call it when `message` arrives, because the deadline of an attach counts from then.
   RequestClass classify_request(const Node& node, const pb::ControlMessage& message);
@@ -61,6 +63,8 @@ class NodeService {
   // Undecided while a conflicting attachment may be silent, unless `is_last_attempt`.
   Result<AttachAttempt> try_attach(SessionId session_id, const pb::AttachRequest& request,
                                    bool is_last_attempt);
+  Task<Status> wait_for_hold_attempt(SessionId session_id, const pb::AttachRequest& request,
+                                     const PendingAttach& pending, TimePoint deadline);
   Task<Result<AttachAttempt>> decide_attach(SessionId session_id, const pb::AttachRequest& request,
                                             TimePoint deadline);
   Status cancel_attach(SessionId session_id, const pb::AttachRequest& request);
@@ -71,6 +75,7 @@ class NodeService {
   ClusterState& state_;
   AttachmentRegistry& registry_;
   VolumeReconciler& reconciler_;
+  CutService& cuts_;
   Outbox& outbox_;
   boost::intrusive::multiset<PendingAttach, boost::intrusive::constant_time_size<false>> pending_attaches_;
   uint64_t clock_id_ = 0;  // ClusterState::term_id is 0 at feature level 1.

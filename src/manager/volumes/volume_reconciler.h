@@ -43,6 +43,8 @@ class VolumeReconciler {
   // too.
   Task<Status> wait_for_stored_fence(std::shared_ptr<Volume> volume, TimePoint deadline);
   Task<Status> wait_until_stored(std::shared_ptr<Volume> volume, TimePoint deadline);
+  // Waits until a majority of the targets (M1) and all replicas of all groups have stored the current state.
+  Task<Status> wait_until_stored_everywhere(std::shared_ptr<Volume> volume, TimePoint deadline);
 
  private:
   void reconcile(Volume& volume);
@@ -52,7 +54,7 @@ class VolumeReconciler {
   void finish_repairs(Volume& volume, size_t group_index);
   void delegate_repairs();
   void reset_group_fence(GroupFence& fence);
-  Task<Status> wait_for_version(std::shared_ptr<Volume> volume, uint64_t Volume::* field, uint64_t version,
+  Task<Status> wait_for_version(std::shared_ptr<Volume> volume, uint64_t Volume::*field, uint64_t version,
                                 TimePoint deadline);
 
   ClusterState& state_;
@@ -63,6 +65,11 @@ class VolumeReconciler {
   TimePoint next_delegation_time_;
   size_t delegation_count_ = 0;
 };
+
+inline Status check_not_deleted(const Volume& volume) {
+  if (!volume.is_deleted) return {};
+  return make_error(ErrorCode::kNotFound, "volume {} has been deleted", volume.get_name());
+}
 
 // M5. An absent drive may have a record with a higher content version, because this one precedes the last
 // metadata recovery or has none. A command that changes no value must then outrank that record too.

@@ -71,6 +71,7 @@ TEST_F(AccessAuditTest, AttachThatFencesAnotherNodeAlwaysHasAnEntry) {
   EXPECT_THAT(take_entries(), ElementsAre("client:a attach_volume a", "client:b attach_volume b preempts a",
                                           "client:a attach_volume a preempts b"));
   first.connection.reset();
+  simulation.run_for(1s);
   EXPECT_OK(attach(second, "EXCLUSIVE").get_status());
   EXPECT_THAT(take_entries(), ElementsAre("client:b attach_volume b preempts a"));
 }

@@ -5,6 +5,7 @@
 
 #include <ctime>
 
+#include "manager/snapshots/cut_service.h"
 #include "unit/manager/manager_fixture.h"
 
 namespace twinblock::manager {
@@ -102,6 +103,16 @@ class ScaleTest : public ManagerFixture {
     co_await tasks.wait_for_all();
   }
 
+  void start_deployment() {
+    options.overcommit_ratio = 12;
+    metadata.latency = 5ms;
+    start_processes(0, 2);
+    start_peers();
+    bootstrap_cluster();
+    EXPECT_LT(measure("create volumes", create_volumes()), 60s);
+    EXPECT_LT(measure("attach volumes", attach_volumes()), 60s);
+  }
+
   // Every attachment is busy, and `top`, a dashboard and its search each poll once a second.
   Task<> report_load_and_run_queries(int second_count) {
     for (int second = 0; second < second_count; ++second) {
@@ -122,6 +133,33 @@ class ScaleTest : public ManagerFixture {
       co_await count_failure(call_admin("list_volumes { search: '7' limit: 50 }"));
       co_await sleep(900ms);
     }
+  }
+
+  // B25. Returns the pause in virtual time. The CPU time of the pause adds to it on a real machine.
+  Duration measure_snapshot(const std::string& name, int volume_count, Duration max_duration) {
+    CutRequest request{.snapshot_name = name};
+    for (int index = 0; index < volume_count; ++index)
+      request.volume_names.push_back(fmt::format("v{}", index));
+    const auto result = std::make_shared<std::optional<Result<CutResult>>>();
+    CutService& cuts = *managers[wait_for_leader()].manager->find_cut_service();
+    const auto wait_for_step = [&](std::optional<pb::HoldStep> step) -> Task<> {
+      while (!result->has_value() &&
+             std::ranges::count(nodes[0].hold_requests, step, &pb::HoldRequest::step) == 0)
+        co_await sleep(step ? 50us : 1ms);
+    };
+    for (StubNode& node : nodes) node.hold_requests.clear();
+    fmt::print("snapshot of {} volumes\n", volume_count);
+    cuts.spawn_task(store_result(cuts.run_cut(request), result));
+    Duration duration = measure("  prepare", wait_for_step(pb::HOLD_STEP_PING));
+    duration += measure("  ping, send hold", wait_for_step(pb::HOLD_STEP_HOLD));
+    fmt::print("  {} pings\n", nodes[0].hold_requests.size() - 1);
+    duration += measure("  confirm, release", wait_for_step(pb::HOLD_STEP_RELEASE));
+    duration += measure("  publish", wait_for_step(std::nullopt));
+    EXPECT_LT(duration, max_duration);
+    EXPECT_OK((*result)->get_status());
+    const Duration pause = (*result)->is_ok() ? (**result)->pause : Duration::max();
+    fmt::print("  pause of {} us virtual\n", pause / 1us);
+    return pause;
   }
 
   // Waits until no node knows an epoch that names one of the targets.
@@ -150,13 +188,7 @@ class ScaleTest : public ManagerFixture {
 };
 
 TEST_F(ScaleTest, ControlPlaneMeetsDeploymentGoals) {
-  options.overcommit_ratio = 12;
-  metadata.latency = 5ms;
-  start_processes(0, 2);
-  start_peers();
-  bootstrap_cluster();
-  EXPECT_LT(measure("create volumes", create_volumes()), 60s);
-  EXPECT_LT(measure("attach volumes", attach_volumes()), 60s);
+  start_deployment();
   const pb::ClusterStatus status = get_status();
   fmt::print("{} groups, {} attachments, {} replicas on one target\n", status.group_count(),
              status.attachment_count(), targets[0].count_replicas());
@@ -185,6 +217,12 @@ TEST_F(ScaleTest, ControlPlaneMeetsDeploymentGoals) {
   size_t metadata_bytes = 0;
   for (const auto& [key, value] : metadata.content) metadata_bytes += key.size() + value.size();
   fmt::print("{} MiB of metadata\n", metadata_bytes / kMiB);
+}
+
+TEST_F(ScaleTest, SnapshotMeetsDeploymentGoals) {
+  start_deployment();
+  EXPECT_LT(measure_snapshot("one", 1, 1s), 10ms);
+  EXPECT_LT(measure_snapshot("all", scale_count(30000), 60s), 500ms);
 }
 
 }  // namespace

@@ -46,6 +46,8 @@ class StubTarget final : private ManagerConnection::Handler {
   // Processes the updates that is_holding_updates has held back.
   void release_updates();
   void release_repairs();
+  // Ends leaves_volumes_unstored.
+  void store_volumes();
   void register_again() { on_leader_connected(); }
   void send_heartbeat(pb::ShardHeartbeat heartbeat = {});
   size_t count_replicas() const;
@@ -70,6 +72,7 @@ class StubTarget final : private ManagerConnection::Handler {
   bool is_holding_updates = false;
   bool is_holding_votes = false;  // Together with is_holding_updates.
   bool is_holding_repairs = false;
+  bool leaves_volumes_unstored = false;
   bool completes_copies = true;
   bool completes_handovers = false;
   bool crashes_after_registration = false;
@@ -127,6 +130,7 @@ class StubNode final : private ManagerConnection::Handler {
   Task<Status> detach(uint64_t attachment_id);
   Task<Result<pb::ControlMessage>> call(pb::ControlMessage request);
   void report_unreachable(const std::vector<std::string>& target_names) const;
+  void answer_hold_request(const pb::HoldRequest& request);
 
   Environment& environment;
   std::string name;
@@ -137,6 +141,11 @@ class StubNode final : private ManagerConnection::Handler {
   std::set<uint64_t> revoked_serials;
   uint32_t limit_share_count = 0;
   size_t delta_count = 0;
+  bool supports_layers = true;
+  bool adopts_layers_early = false;
+  std::vector<pb::HoldRequest> hold_requests;
+  std::set<pb::HoldStep> ignored_hold_steps;
+  std::set<pb::HoldStep> refused_hold_steps;
   std::unique_ptr<ManagerConnection> connection;  // Resetting it is a crash.
 
  private:
