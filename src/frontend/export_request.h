@@ -82,7 +82,7 @@ class ExportRequest final : private WriteGuard {
                                    const WriteTable::Entry& entry);
   Task<Status> compare_and_apply_resend(const Write& write, OperationGate::Operation& operation,
                                         const WriteTable::Entry& entry);
-  Task<Status> discard_blocks_if_alone(ByteRange range, const WriteTable::Entry& entry);
+  Task<Status> discard_blocks_if_alone(const Write& write, const WriteTable::Entry& entry);
   Task<Status> write_differences(const Write& write, const Differences& differences);
 
   ExportSession& session_;

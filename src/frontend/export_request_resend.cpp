@@ -66,13 +66,18 @@ Task<Status> ExportRequest::execute_resend(const Write& write, Operation& operat
   TWINBLOCK_CO_RETURN_IF_ERROR(admit_write(write));
   const Result<Resend> resend = detector_.begin_resend(write, knows_attachments);
   if (!resend.is_ok()) co_return resend.get_status();
+  // An overwrite may have left sectors of the original. A node that attaches while the resend is on its way
+  // would read them, and so see the write take effect twice.
+  Write limited_write = write;
+  if (resend->has_visible_original && detector_.may_be_overwritten(*resend->entry))
+    limited_write.max_attach_count = export_.attachment_->get_volume_state().attach_count();
   Status status;
   switch (resend->action) {
     case ResendAction::kApply:
-      status = co_await apply_write(write);
+      status = co_await apply_write(limited_write);
       break;
     case ResendAction::kCompareAndApply:
-      status = co_await apply_shared_resend(write, operation, *resend->entry);
+      status = co_await apply_shared_resend(limited_write, operation, *resend->entry);
       break;
     case ResendAction::kConfirmEqualContent:
       status = co_await confirm_equal_content(write, operation, nullptr);
@@ -173,12 +178,12 @@ Task<Status> ExportRequest::apply_shared_resend(const Write& write, Operation& o
   for (uint64_t offset_bytes = write.range.offset_bytes; offset_bytes < write.range.get_end();) {
     const uint64_t rest_bytes = write.range.get_end() - offset_bytes;
     const bool is_partial = offset_bytes % kBlockSize != 0 || rest_bytes < kBlockSize;
-    const Write part{Kind::kZeroes,
-                     {offset_bytes, is_partial ? std::min(rest_bytes, kBlockSize - offset_bytes % kBlockSize)
-                                               : rest_bytes - rest_bytes % kBlockSize}};
+    Write part = write;
+    part.range = {offset_bytes, is_partial ? std::min(rest_bytes, kBlockSize - offset_bytes % kBlockSize)
+                                           : rest_bytes - rest_bytes % kBlockSize};
     TWINBLOCK_CO_RETURN_IF_ERROR(check_write(part.range));
     TWINBLOCK_CO_RETURN_IF_ERROR(co_await (is_partial ? compare_and_apply_resend(part, operation, entry)
-                                                      : discard_blocks_if_alone(part.range, entry)));
+                                                      : discard_blocks_if_alone(part, entry)));
     offset_bytes = part.range.get_end();
   }
   co_return {};
@@ -186,7 +191,7 @@ Task<Status> ExportRequest::apply_shared_resend(const Write& write, Operation& o
 
 // The manager is asked after each chunk has its order, and before it is sent, so the writes of a node that
 // attaches later order after it. Only a discard has few enough chunks for that, and holds no lock meanwhile.
-Task<Status> ExportRequest::discard_blocks_if_alone(ByteRange range, const WriteTable::Entry& entry) {
+Task<Status> ExportRequest::discard_blocks_if_alone(const Write& write, const WriteTable::Entry& entry) {
   struct QueryGuard final : WriteGuard {
     QueryGuard(ExportRequest& owner, const WriteTable::Entry& resend) : request(owner), entry(resend) {}
 
@@ -204,8 +209,9 @@ Task<Status> ExportRequest::discard_blocks_if_alone(ByteRange range, const Write
     const WriteTable::Entry& entry;
     bool has_conflict = false;
   } guard(*this, entry);
+  const WriteOptions options{.guard = &guard, .max_attach_count = write.max_attach_count};
   const Status status =
-      co_await export_.attachment_->write_zeroes(range.offset_bytes, range.size_bytes, {&guard});
+      co_await export_.attachment_->write_zeroes(write.range.offset_bytes, write.range.size_bytes, options);
   co_return guard.has_conflict ? ErrorCode::kMiscompare : status;
 }
 

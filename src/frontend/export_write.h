@@ -13,7 +13,8 @@ struct ExportWrite {
   ByteSpan data;
   ByteSpan expected;
   bool allocates_zeroes = false;
-  uint32_t checksum = 0;  // Of `range`.
+  uint32_t checksum = 0;          // Of `range`.
+  uint32_t max_attach_count = 0;  // See WriteOptions.
 
   // Precondition: `range` contains `part`.
   uint32_t compute_checksum(const ByteRange& part) const;

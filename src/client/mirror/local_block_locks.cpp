@@ -97,6 +97,7 @@ void LocalBlockLocks::Lock::merge_waiting_updates(MutableByteSpan block) {
     if (update == nullptr || update->addition != nullptr || update_->addition != nullptr ||
         !update->expected.empty() || (get_sector_mask(*update) & sector_mask) != 0 ||
         later->io_.get_access_generation() != io_.get_access_generation() ||
+        later->io_.get_write_options().max_attach_count != 0 ||
         !later->io_.get_write_options().approve_immediate_transmission()) {
       return;
     }

@@ -189,7 +189,6 @@ def has_unsent_block(source_host):
     return any(int(line.split()[2]) >= BLOCK_SIZE for line in lines)
 
 
-@known_issue("a node that attaches during a resend can see a sector write that the resend then replaces")
 def test_resend_keeps_the_sector_that_a_late_reader_has_seen(cluster):
     source_host = "127.4.0.2"
     server = cluster.serve(cluster.create_volume("volume"), source_host=source_host)
@@ -203,8 +202,6 @@ def test_resend_keeps_the_sector_that_a_late_reader_has_seen(cluster):
     mixed_block = OLD_BLOCK[:512] + NEW_BLOCK[:512] + OLD_BLOCK[1024:]
     assert reader.read_bytes() == mixed_block
     cluster.network.heal()
-    assert client.receive_reply()[0] in (0, errno.EIO)
-    data = reader.read_bytes()
-    assert data in (mixed_block, OLD_BLOCK)
-    with expect_defect():
-        assert data == mixed_block
+    assert client.receive_reply()[0] == errno.EIO
+    assert reader.read_bytes() == mixed_block
+    assert client.write_bytes(NEW_BLOCK) == 0
