@@ -16,7 +16,7 @@ possible relay. A clean stop removes the record. If the persistent file cannot b
 **Wrong guess.** That a node name and a socket path identify one daemon. Two containers can share both, and the second would have lost its names with no fault. The manager
 now reports if a session that still sends messages holds an attachment of the record. The second daemon then neither adopts nor replaces it.
 
-**What remains.** The record is lost with the metadata, unless its daemon still runs, and repeats it to the next leader. There is none for that second daemon, or below feature level 4. A node name has at most 1,024 records.
+**What remains.** The record is lost with the metadata, unless its daemon still runs, and repeats it to the next leader ([fixed later](lost-state-and-metadata-let-an-old-client-write.md)). There is none for that second daemon, or below feature level 4. A node name has at most 1,024 records.
 
 **Cost.** One metadata commit for each attach and detach of an NBD export, and one read for each start. Deleting the state directory no longer frees a name: that needs
 `--forget-nbd-clients`. Tests that imitated a reboot by deleting it now change the boot id too.

@@ -24,7 +24,7 @@ silence cannot tell a pause from a cut. The manager's clock would put a manager 
 controller counts pauses only from its first probe of all groups.
 
 **What remains.** No target that answers has a clock that the daemon knew before the pause and that ran during it. That takes a pause of all those machines, or the reboot or
-replacement of all replicas of the group during the pause. If all machines pause, no process of the cluster can tell that time has passed.
+replacement of all replicas of the group during the pause. A [reference clock](pause-with-the-targets-was-hidden.md) has since covered that.
 
 **Cost.** A probe for each Keep Alive of a remote host. If a remote host and another client write through one export in turn, each write of the host takes a probe and about 1 ms more.
 A target whose clock jumps ahead makes remote hosts reconnect.

@@ -47,10 +47,10 @@ def pause_between_clock_reads(process, clock_path):
 
 
 class PausableExport:
-    def __init__(self, cluster, mode, includes_targets=False):
+    def __init__(self, cluster, mode, includes_targets=False, daemon_arguments=()):
         self.clock_path = cluster.work_directory / "clock"
         self.clock_path.write_text("+0")
-        self.daemon = Daemon(cluster)
+        self.daemon = Daemon(cluster, extra_arguments=daemon_arguments)
         assert self.daemon.process.terminate() == 0
         variables = [f"LD_PRELOAD={LIBFAKETIME}", f"FAKETIME_TIMESTAMP_FILE={self.clock_path}"]
         self.daemon.launcher = [

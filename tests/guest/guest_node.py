@@ -45,14 +45,17 @@ class GuestNode(VirtualMachine):
     def start_services(self):
         self.start_daemon()
 
-    def start_daemon(self):
+    def start_daemon(self, arguments="", launcher=""):
         self.run_script(
-            """
-            twinblock serve --cluster /mnt >>/mnt/daemon.log 2>&1 &
+            f"""
+            {launcher} twinblock serve --cluster /mnt {arguments} >>/mnt/daemon.log 2>&1 &
             echo $! >daemon.pid
             until twinblock daemon status; do kill -0 $!; sleep 0.1; done
             """
         )
+
+    def stop_daemon(self):
+        self.run_script("kill $(cat daemon.pid); while kill -0 $(cat daemon.pid); do sleep 0.1; done")
 
     def signal_daemon(self, signal_name):
         self.run_script(f"kill -{signal_name} $(cat daemon.pid)")

@@ -8,6 +8,7 @@ from nvme_queue_support import HOST_NQN, NvmeQueue, connect_queues, serve_nvme
 
 OLD_BLOCK, NEW_BLOCK = b"o" * 4096, b"n" * 4096
 PORT = 4420
+RTC_PATH = "/sys/class/rtc/rtc0/since_epoch"
 WRITE, SET_FEATURES, KEEP_ALIVE_FEATURE = 1, 9, 0x0F
 KEEP_ALIVE_TIMEOUT_MS = 5000
 # The controller expires 4 s after its keep-alive timeout.
@@ -20,20 +21,28 @@ def run_monitor_command(node, command):
     time.sleep(1)
 
 
+def restart_daemon_for_remote_host(node, reference_clock):
+    node.stop_daemon()
+    node.start_daemon(
+        f"--nvme-tcp 10.0.2.15:{PORT} --nvme-host-nqn {HOST_NQN} --reference-clock {reference_clock}"
+    )
+
+
 @pytest.mark.extended
-def test_expired_controller_starts_no_write_after_a_pause_of_the_machine(cluster, node):
+def test_machine_without_a_ptp_clock_refuses_only_a_writable_remote_export(cluster, node):
+    cluster.create_volume("volume", "16M")
+    restart_daemon_for_remote_host(node, "auto")  # The guest has no ptp_kvm module.
+    assert "--reference-clock" in node.run_script("! twinblock attach volume --frontend nvme-tcp 2>&1")
+    node.attach_export("volume", "nvme-tcp", "read-only")
+
+
+@pytest.mark.extended
+@pytest.mark.parametrize("reference_clock", ["none", RTC_PATH])
+def test_expired_controller_starts_no_write_after_a_pause_of_the_machine(cluster, node, reference_clock):
     cluster.create_volume("volume", "16M", fence_timeout="5m")
     _other_admin_queue, other_queue = connect_queues(serve_nvme(cluster, node="other", mode="shared"))
     run_monitor_command(node, f"hostfwd_add tcp:127.0.0.1:{PORT}-10.0.2.15:{PORT}")
-    node.run_script(
-        f"""
-        kill $(cat daemon.pid)
-        while kill -0 $(cat daemon.pid); do sleep 0.1; done
-        twinblock serve --cluster /mnt --nvme-tcp 10.0.2.15:{PORT} --nvme-host-nqn {HOST_NQN} \
-            &>/mnt/daemon.log &
-        until twinblock daemon status; do kill -0 $!; sleep 0.1; done
-        """
-    )
+    restart_daemon_for_remote_host(node, reference_clock)
     export = node.attach_export("volume", "nvme-tcp", "shared")
     admin_queue = NvmeQueue(PORT, export["subsystem_nqn"], 0, 0xFFFF)
     queue = admin_queue.connect_io_queue()

@@ -61,7 +61,7 @@ class AttachmentControl {
     return now - io_state_.clock.get_total_pause() - io_state_.clock.get_unobserved_pause(now);
   }
   TimePoint get_pause_check_time() const { return io_state_.clock.get_hidden_pauses().get_check_time(); }
-  Duration get_hidden_pause() const { return io_state_.clock.get_hidden_pauses().get_total_pause(); }
+  Duration get_hidden_pause() const { return io_state_.clock.get_hidden_pauses().measure_total_pause(); }
   Task<> wait_for_group(GroupId group_id);
   Task<Status> flush();
   Task<Status> check_attachment();

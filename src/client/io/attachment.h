@@ -65,7 +65,7 @@ class Attachment {
   virtual size_t get_rate_limited_count() const { return 0; }
   // G5: the time of `environment`, less the pauses of this process.
   virtual TimePoint get_running_time(Environment& environment) const { return environment.get_time(); }
-  // F4: the total of this machine's pauses that only the clocks of the targets show. See HiddenPauseMeter.
+  // F4: the total of this machine's pauses that only other clocks show. See HiddenPauseMeter.
   virtual Duration get_hidden_pause() const { return {}; }
   // That total includes the pauses before this time.
   virtual TimePoint get_pause_check_time() const { return TimePoint::max(); }

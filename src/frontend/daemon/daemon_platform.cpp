@@ -13,6 +13,7 @@
 #include "frontend/nbd/nbd_device.h"
 #include "frontend/nvme_tcp/peer_filter.h"
 #include "frontend/nvme_tcp/sector_receive.h"
+#include "frontend/resend/peer_process.h"
 #include "frontend/ublk/ublk_device.h"
 
 namespace twinblock {
@@ -34,10 +35,11 @@ struct FilteredListener final : Listener {
 class LinuxPlatform final : public DaemonPlatform {
  public:
   LinuxPlatform(UringEnvironment& environment, std::filesystem::path state_directory,
-                const std::string& nbd_socket_path)
+                const std::string& nbd_socket_path, bool forces_nbd_resize)
       : environment_(environment),
         state_directory_(std::move(state_directory)),
-        remote_restrictions_(nbd_socket_path) {}
+        remote_restrictions_(nbd_socket_path),
+        forces_nbd_resize_(forces_nbd_resize) {}
 
   Result<std::unique_ptr<Listener>> listen(const std::string& address,
                                            Network::AcceptCallback callback) override {
@@ -67,6 +69,7 @@ class LinuxPlatform final : public DaemonPlatform {
   }
 
   std::string get_boot_id() const override { return read_boot_id(); }
+  uint64_t get_start_ticks() const override { return start_ticks_; }
   bool has_saved_remote_restrictions() const override { return remote_restrictions_.is_saved(); }
   bool is_from_earlier_boot(const pb::DaemonState& state) const override { return has_rebooted_since(state); }
 
@@ -120,7 +123,7 @@ class LinuxPlatform final : public DaemonPlatform {
     if (contains_frontend(record.frontends(), pb::FRONTEND_UBLK))
       return make_ublk_device(environment_, record.instance_id(), index);
     if (!contains_frontend(record.frontends(), pb::FRONTEND_NBD_DEVICE)) return nullptr;
-    return make_nbd_device(environment_, nbd_connections, record.instance_id(), index);
+    return make_nbd_device(environment_, nbd_connections, record.instance_id(), index, forces_nbd_resize_);
   }
 
   Task<> flush_local_devices(LocalEndpoints endpoints) override {
@@ -139,14 +142,18 @@ class LinuxPlatform final : public DaemonPlatform {
   UringEnvironment& environment_;
   std::filesystem::path state_directory_;
   RemoteRestrictions remote_restrictions_;
+  const bool forces_nbd_resize_;
+  const uint64_t start_ticks_ = read_boot_time_ticks();
 };
 
 }  // namespace
 
 std::unique_ptr<DaemonPlatform> create_linux_platform(UringEnvironment& environment,
                                                       std::filesystem::path state_directory,
-                                                      const std::string& nbd_socket_path) {
-  return std::make_unique<LinuxPlatform>(environment, std::move(state_directory), nbd_socket_path);
+                                                      const std::string& nbd_socket_path,
+                                                      bool forces_nbd_resize) {
+  return std::make_unique<LinuxPlatform>(environment, std::move(state_directory), nbd_socket_path,
+                                         forces_nbd_resize);
 }
 
 }  // namespace twinblock

@@ -34,6 +34,8 @@ class DaemonPlatform {
   // Creates a socket file with no listener, as a crash leaves one.
   virtual void create_socket_file(const std::string& path) = 0;
   virtual std::string get_boot_id() const { return {}; }
+  // Of this daemon, as in read_boot_time_ticks().
+  virtual uint64_t get_start_ticks() const { return 0; }
   virtual bool is_from_earlier_boot(const pb::DaemonState& /*state*/) const { return false; }
   // See RemoteRestrictions.
   virtual Status load_remote_restrictions(pb::DaemonState& /*state*/) const { return {}; }
@@ -66,6 +68,7 @@ class DaemonPlatform {
 // Saves no state if `state_directory` is empty.
 std::unique_ptr<DaemonPlatform> create_linux_platform(UringEnvironment& environment,
                                                       std::filesystem::path state_directory,
-                                                      const std::string& nbd_socket_path);
+                                                      const std::string& nbd_socket_path,
+                                                      bool forces_nbd_resize);
 
 }  // namespace twinblock

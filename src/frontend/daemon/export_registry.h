@@ -6,6 +6,7 @@
 #include "frontend/daemon/pending_attachment.h"
 #include "frontend/daemon/restriction_backup.h"
 #include "frontend/nvme_tcp/server.h"
+#include "frontend/resend/peer_process.h"
 
 namespace twinblock {
 
@@ -28,7 +29,10 @@ class ExportRegistry {
 
   void set_restriction_backup(RestrictionBackup& backup) { restriction_backup_ = &backup; }
   const ExportTable& get_nbd_exports() const { return nbd_exports_; }
-  NbdNames& get_nbd_names() { return nbd_names_; }
+  // See NbdConnection::ClientCheck.
+  Status check_nbd_client(const Export& exported, std::string_view name,
+                          const std::optional<PeerProcess>& peer) const;
+  void adopt_restrictions(const pb::DaemonState& state);
   const NbdNames& get_nbd_names() const { return nbd_names_; }
   ConnectionSet& get_nbd_connections() { return nbd_connections_; }
   NvmeServer& get_nvme_server() { return nvme_server_; }
@@ -117,6 +121,7 @@ class ExportRegistry {
   Task<> release_nbd_name(Entry& entry, bool has_failed);
   void record_nbd_client_loss(const std::string& volume_name, pb::NbdClientLoss loss);
   bool may_have_default_name(const pb::ExportRecord& record) const;
+  std::string get_printed_nbd_name(const pb::ExportRecord& record) const;
   void update_default_export();
   void publish_export(Entry& entry);
   void handle_resize(Entry& entry);

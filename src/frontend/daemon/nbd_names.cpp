@@ -35,7 +35,16 @@ std::string NbdNames::select_name(const pb::ExportRecord& record) {
   if (is_allowed(record.volume_name(), record)) return record.volume_name();
   has_renamed_export_ = true;
   mark_coverage("f3_new_export_name");
+  return make_unique_name(record);
+}
+
+std::string NbdNames::make_unique_name(const pb::ExportRecord& record) {
   return fmt::format("{}~{:012x}", record.volume_name(), record.instance_id());
+}
+
+const pb::NbdNameRestriction* NbdNames::find_unknown_clients() const {
+  const auto found = restrictions_.find(kAnyName);
+  return found == restrictions_.end() ? nullptr : &found->second;
 }
 
 void NbdNames::restrict_name(const std::string& name, const pb::ExportRecord& record, Successor successor) {
@@ -56,6 +65,11 @@ void NbdNames::add_restriction(const std::string& name, const pb::NbdNameRestric
                                          addition.has_only_local_clients());
   restriction.set_is_adopted(restriction.is_adopted() || addition.is_adopted());
   if (restriction.volume_uuid() != addition.volume_uuid()) restriction.clear_volume_uuid();
+  // An addition with a boot id is from the current boot.
+  if (addition.boot_id().empty()) return;
+  if (restriction.boot_id() != addition.boot_id()) restriction.clear_boot_time_ticks();
+  restriction.set_boot_id(addition.boot_id());
+  restriction.set_boot_time_ticks(std::max(restriction.boot_time_ticks(), addition.boot_time_ticks()));
 }
 
 void NbdNames::restrict_selected_names(const pb::ExportRecord& record, Successor successor) {

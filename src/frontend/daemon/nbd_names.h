@@ -14,6 +14,8 @@ class NbdNames {
  public:
   // Selects the only export.
   static constexpr const char* kDefaultName = "";
+  // No volume's name. Its restriction is that of unknown_clients.h.
+  static constexpr const char* kAnyName = "*";
   // At this limit, no new export gets a name that another could have had.
   static constexpr size_t kMaxRestrictionCount = 4096;
 
@@ -34,7 +36,11 @@ class NbdNames {
   void clear_default_name_records(const pb::ExportRecord& record) {
     default_name_volume_uuids_.erase(record.volume_uuid());
   }
-  // Returns the volume's name if it is allowed, else one with the instance id.
+  // Null unless there may be clients that no other restriction covers.
+  const pb::NbdNameRestriction* find_unknown_clients() const;
+  // No other export has had this name.
+  static std::string make_unique_name(const pb::ExportRecord& record);
+  // Returns the volume's name if it is allowed, else the unique one.
   std::string select_name(const pb::ExportRecord& record);
   // Limits who gets `name` after the export of `record`. A name that two volumes have claimed selects
   // neither.

@@ -47,7 +47,7 @@ RestrictionTable list_crash_restrictions(const pb::DaemonState& state, ClientSco
   RestrictionTable restrictions;
   for (const auto& [name, fields] : restricted_state.nbd_name_restrictions())
     restrictions[name] = {fields.volume_uuid(), fields.allows_writes(), fields.has_only_local_clients(),
-                          fields.is_adopted()};
+                          fields.is_adopted(),  fields.boot_id(),       fields.boot_time_ticks()};
   return restrictions;
 }
 
@@ -60,6 +60,8 @@ pb::DaemonState encode_restrictions(const RestrictionTable& restrictions) {
     restriction.set_allows_writes(fields.allows_writes);
     restriction.set_has_only_local_clients(fields.has_only_local_clients);
     restriction.set_is_adopted(fields.is_adopted);
+    restriction.set_boot_id(fields.boot_id);
+    restriction.set_boot_time_ticks(fields.boot_time_ticks);
   }
   return state;
 }

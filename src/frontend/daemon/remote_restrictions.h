@@ -18,6 +18,8 @@ struct NameRestriction {
   bool allows_writes = false;
   bool has_only_local_clients = false;
   bool is_adopted = false;
+  std::string boot_id;
+  uint64_t boot_time_ticks = 0;
 
   bool operator==(const NameRestriction&) const = default;
 };

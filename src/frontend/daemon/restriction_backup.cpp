@@ -4,6 +4,9 @@
 #include <google/protobuf/io/zero_copy_stream_impl_lite.h>
 #include <spdlog/spdlog.h>
 
+#include "frontend/daemon/nbd_names.h"
+#include "frontend/daemon/unknown_clients.h"
+
 namespace twinblock {
 namespace {
 
@@ -34,14 +37,14 @@ RestrictionBackup::RestrictionBackup(Environment& environment, DaemonPlatform& p
       adopt_(std::move(adopt)) {
   // A request in progress is sent to that leader anyway.
   node_.set_new_leader_callback([this] {
-    if (!stored_content_ || stored_content_->restrictions.empty()) return;
+    if (!stored_content_ || stored_content_->is_empty()) return;
     stored_content_.reset();
     start_updates();
   });
 }
 
 void RestrictionBackup::update_state(const pb::DaemonState& state) {
-  content_ = {state.state_id(), list_crash_restrictions(state, ClientScope::kAll)};
+  content_ = {state.state_id(), list_crash_restrictions(state, ClientScope::kAll), {}, content_.recovery_id};
   for (const pb::ExportRecord& record : state.exports()) {
     if (!record.nbd_export_name().empty()) content_.attachment_ids.push_back(record.attachment_id());
   }
@@ -97,6 +100,8 @@ Task<Status> RestrictionBackup::load_record() {
       continue;
     TWINBLOCK_CO_RETURN_IF_ERROR(adopt_record(record));
   }
+  TWINBLOCK_CO_RETURN_IF_ERROR(check_for_lost_record(*reply));
+  content_.recovery_id = reply->recovery_id();
   if (reply->records().empty()) stored_content_ = {content_.state_id};
   is_loaded_ = true;
   co_return {};
@@ -116,6 +121,7 @@ Status RestrictionBackup::adopt_record(const pb::RelatedNodeRecord& record) {
     for (auto& [name, restriction] : *state.mutable_nbd_name_restrictions()) {
       if (record.has_running_writer() && !restriction.is_adopted()) continue;
       restriction.set_is_adopted(true);
+      if (restriction.boot_id() != platform_.get_boot_id()) restriction.clear_boot_id();
       (*adopted_state.mutable_nbd_name_restrictions())[name] = restriction;
     }
     if (!adopted_state.nbd_name_restrictions().empty()) {
@@ -129,16 +135,37 @@ Status RestrictionBackup::adopt_record(const pb::RelatedNodeRecord& record) {
   return {};
 }
 
+Status RestrictionBackup::check_for_lost_record(const pb::NodeRecordReply& reply) {
+  const auto is_from_predecessor = [&](const pb::RelatedNodeRecord& record) {
+    pb::DaemonState state;
+    return !record.has_running_writer() && state.ParseFromString(record.value()) &&
+           state.recovery_id() == reply.recovery_id();
+  };
+  if (!std::exchange(may_lack_restrictions_, false) || reply.recovery_id() == 0 ||
+      std::ranges::any_of(reply.records(), is_from_predecessor))
+    return {};
+  spdlog::warn(
+      "this daemon has a new state, and a metadata recovery may have lost the record of an earlier one. NBD "
+      "clients that started before it, and possible relays, must use the printed export names. If no client "
+      "of an earlier daemon at this socket runs, start `serve` once with --forget-nbd-clients");
+  pb::DaemonState state;
+  (*state.mutable_nbd_name_restrictions())[NbdNames::kAnyName] = make_unknown_client_restriction(platform_);
+  const Status status = adopt_(state);
+  may_lack_restrictions_ = !status.is_ok();
+  return status;
+}
+
 Task<Status> RestrictionBackup::store_record() {
   const Content content = content_;
   pb::NodeRecordRequest request;
   request.set_key(get_key());
   request.mutable_removals()->Assign(replaced_records_.begin(), replaced_records_.end());
   pb::NodeRecord& record = *request.mutable_replacement();
-  if (!content.restrictions.empty()) {
+  if (!content.is_empty()) {
     pb::DaemonState state = encode_restrictions(content.restrictions);
     state.set_boot_id(platform_.get_boot_id());
     state.set_state_id(content.state_id);
+    state.set_recovery_id(content.recovery_id);
     record.set_value(serialize_in_key_order(state));
     record.mutable_attachment_ids()->Assign(content.attachment_ids.begin(), content.attachment_ids.end());
   }
@@ -147,6 +174,7 @@ Task<Status> RestrictionBackup::store_record() {
   const auto reply = co_await node_.access_node_record(std::move(request), kCallTimeout);
   if (!reply.is_ok()) co_return reply.get_status();
   stored_content_ = content;
+  if (reply->has_recovery_id()) content_.recovery_id = reply->recovery_id();
   replaced_records_.clear();
   last_successful_store_ = started_store_count_;
   co_return {};

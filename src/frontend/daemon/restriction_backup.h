@@ -3,6 +3,9 @@
 // would leave. A daemon adopts those of the other states whose daemons do not run, and replaces their
 // records. Containers can share the name and the path, so the adopter may be the wrong one. Each later daemon
 // therefore also takes what a running one has adopted.
+//
+// A metadata recovery loses the records. From then on, a daemon keeps one even without restrictions, with the
+// id of that recovery. A new state that finds none with that id has unknown clients (unknown_clients.h).
 #pragma once
 
 #include "client/control/client_node.h"
@@ -25,6 +28,11 @@ class RestrictionBackup {
   RestrictionBackup(const RestrictionBackup&) = delete;
   ~RestrictionBackup() { node_.set_new_leader_callback({}); }
 
+  // As in pb::DaemonState.
+  bool may_lack_restrictions() const { return may_lack_restrictions_; }
+  void set_may_lack_restrictions(bool may_lack) {
+    may_lack_restrictions_ = may_lack && !discards_stored_record_;
+  }
   // Call it with each saved state. The manager is updated in the background.
   void update_state(const pb::DaemonState& state);
   // Whether the manager has the last state, or can keep none.
@@ -38,7 +46,9 @@ class RestrictionBackup {
     uint64_t state_id = 0;
     RestrictionTable restrictions;
     std::vector<uint64_t> attachment_ids;
+    uint64_t recovery_id = 0;
 
+    bool is_empty() const { return restrictions.empty() && recovery_id == 0; }
     bool operator==(const Content&) const = default;
   };
 
@@ -48,6 +58,7 @@ class RestrictionBackup {
   Task<> run_updates();
   Task<Status> load_record();
   Status adopt_record(const pb::RelatedNodeRecord& record);
+  Status check_for_lost_record(const pb::NodeRecordReply& reply);
   Task<Status> store_record();
 
   Environment& environment_;
@@ -62,6 +73,7 @@ class RestrictionBackup {
   uint64_t started_store_count_ = 0;
   uint64_t last_successful_store_ = 0;
   bool is_required_ = discards_stored_record_;  // A daemon without NBD exports sends no request.
+  bool may_lack_restrictions_ = false;
   bool is_loaded_ = false;
   bool is_unsupported_ = false;
   Status last_status_;

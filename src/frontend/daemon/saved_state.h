@@ -12,7 +12,7 @@
 namespace twinblock {
 
 // frontend.proto marks the fields that each version has added.
-constexpr uint32_t kDaemonStateVersion = 4;
+constexpr uint32_t kDaemonStateVersion = 5;
 constexpr uint32_t kFirstVersionWithLocalClients = 4;
 
 // $TWINBLOCK_STATE_DIRECTORY; else /run/twinblock for root, and $XDG_RUNTIME_DIR/twinblock for others.
@@ -25,6 +25,7 @@ Result<FileDescriptor> lock_state_directory(const std::filesystem::path& state_d
 Status write_state_file(const std::filesystem::path& state_directory, const pb::DaemonState& state,
                         bool may_use_reserve = true);
 
+bool is_loopback_address(std::string_view address);
 std::string read_boot_id();
 // Returns an empty state if there is no such file.
 Result<pb::DaemonState> read_state_file(const std::filesystem::path& path);

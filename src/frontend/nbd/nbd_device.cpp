@@ -33,11 +33,10 @@ constexpr uint64_t kResizeDeadConnectionTimeoutSeconds = 5;
 constexpr Duration kMaxLatencyForResize = kResizeRequestTimeout / 3;
 constexpr Duration kResizePollInterval = 20ms;
 
-// Linux 6.1 does not wait. In other releases, drain_queue() is not known to wait either, without
-// which enable_request_failure() could fail a request after 2 s.
-bool does_resize_wait_for_requests() {
+std::string read_kernel_release() {
   utsname system{};
-  return uname(&system) == 0 && std::string_view(system.release).starts_with("6.12.");
+  uname(&system);
+  return system.release;
 }
 
 void add_normal_timeouts(NetlinkAttributes& attributes) {
@@ -73,8 +72,10 @@ Task<> remove_stale_partitions(UringEnvironment& environment) {
 class NbdDevice final : public LinuxDevice {
  public:
   NbdDevice(UringEnvironment& environment, ConnectionSet& connections, uint64_t instance_id,
-            std::optional<uint32_t> index)
-      : LinuxDevice(environment, instance_id, index), connections_(connections) {
+            std::optional<uint32_t> index, NbdResizeMethod resize_method)
+      : LinuxDevice(environment, instance_id, index),
+        connections_(connections),
+        resize_method_(resize_method) {
     // The previous process may have died before it saved the index.
     if (!has_own_identifier()) adopt_own_device();
   }
@@ -180,7 +181,14 @@ class NbdDevice final : public LinuxDevice {
   }
 
   Task<Status> resize(const Export& exported, uint64_t size_bytes) {
-    const bool needs_empty_queue = does_resize_wait_for_requests();
+    if (resize_method_ == NbdResizeMethod::kAtNextAttach) {
+      co_return make_error(
+          ErrorCode::kUnsupportedVersion,
+          "on Linux {}, a crash during a resize could stall every nbd-device. Detach and attach "
+          "the volume, or start `serve` with --force-nbd-resize",
+          read_kernel_release());
+    }
+    const bool needs_empty_queue = resize_method_ == NbdResizeMethod::kWithEmptyQueue;
     NetlinkAttributes attributes = make_device_attributes();
     attributes.add_integer<uint64_t>(NBD_ATTR_SIZE_BYTES, size_bytes);
     if (needs_empty_queue) add_normal_timeouts(attributes);  // The kernel applies them after the size.
@@ -341,6 +349,7 @@ class NbdDevice final : public LinuxDevice {
   }
 
   ConnectionSet& connections_;
+  const NbdResizeMethod resize_method_;
   bool is_resizing_ = false;
   TimePoint resend_end_time_;  // By then the kernel has resent the requests of the previous connection.
   std::weak_ptr<Export> watched_export_;
@@ -349,6 +358,13 @@ class NbdDevice final : public LinuxDevice {
 
 }  // namespace
 
+// Distributions backport the block layer, so even a lower release number proves nothing.
+NbdResizeMethod select_nbd_resize_method(std::string_view kernel_release, bool is_forced) {
+  if (kernel_release.starts_with("6.1.")) return NbdResizeMethod::kDirect;
+  return is_forced || kernel_release.starts_with("6.12.") ? NbdResizeMethod::kWithEmptyQueue
+                                                          : NbdResizeMethod::kAtNextAttach;
+}
+
 Status reconfigure_nbd_device(ByteSpan encoded_attributes) {
   return call_generic_netlink(NBD_GENL_FAMILY_NAME, NBD_CMD_RECONFIGURE,
                               NetlinkAttributes(encoded_attributes))
@@ -356,8 +372,10 @@ Status reconfigure_nbd_device(ByteSpan encoded_attributes) {
 }
 
 std::unique_ptr<KernelDevice> make_nbd_device(UringEnvironment& environment, ConnectionSet& connections,
-                                              uint64_t instance_id, std::optional<uint32_t> index) {
-  return std::make_unique<NbdDevice>(environment, connections, instance_id, index);
+                                              uint64_t instance_id, std::optional<uint32_t> index,
+                                              bool forces_resize) {
+  return std::make_unique<NbdDevice>(environment, connections, instance_id, index,
+                                     select_nbd_resize_method(read_kernel_release(), forces_resize));
 }
 
 }  // namespace twinblock

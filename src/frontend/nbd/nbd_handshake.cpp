@@ -100,13 +100,12 @@ void NbdConnection::handle_export_name(std::string_view name) {
     reject_peer("the requested export is still resuming, does not exist or has failed");
     return;
   }
-  start_request(select_export(std::move(exported), name, nbd::kOptionExportName));
+  start_request(select_export(std::move(exported), std::string(name), nbd::kOptionExportName));
 }
 
 // Sends the last reply of the handshake. export_ is null until then, so no two handshakes wait for each
 // other.
-Task<> NbdConnection::select_export(std::shared_ptr<Export> exported, std::string_view name,
-                                    uint32_t option) {
+Task<> NbdConnection::select_export(std::shared_ptr<Export> exported, std::string name, uint32_t option) {
   if (const Status status = name.empty() ? exported->mark_selected_as_default() : Status(); !status.is_ok()) {
     reject_peer(fmt::format("cannot save the selection of the empty export name: {}", status));
     co_return;
@@ -119,6 +118,11 @@ Task<> NbdConnection::select_export(std::shared_ptr<Export> exported, std::strin
   co_await get_owner().wait_for_closed_connections(*exported);
   if (!exported->get_status().is_ok()) {
     reject_peer("the requested export has failed or was detached");
+    co_return;
+  }
+  if (const Status status = check_client_ ? check_client_(*exported, name, handshake_peer_) : Status();
+      !status.is_ok()) {
+    reject_peer(status.get_message());
     co_return;
   }
   bind_export(std::move(exported));
@@ -170,7 +174,8 @@ void NbdConnection::handle_info_or_go(uint32_t option, ByteSpan payload) {
   const std::optional<std::string_view> name = parse_requested_name(payload);
   std::shared_ptr<Export> exported = find_requested_export(option, name);
   if (!name || exported == nullptr) return;
-  if (option == nbd::kOptionGo) return start_request(select_export(std::move(exported), *name, option));
+  if (option == nbd::kOptionGo)
+    return start_request(select_export(std::move(exported), std::string(*name), option));
   start_request(describe_export(std::move(exported)));
 }
 

@@ -7,6 +7,7 @@
 #include <filesystem>
 #include <fstream>
 #include <map>
+#include <sstream>
 #include <utility>
 
 #include "frontend/resend/process_channels.h"
@@ -83,6 +84,23 @@ std::optional<PeerKind> find_kind_by_name(std::string_view name) {
 }
 
 }  // namespace
+
+uint64_t read_boot_time_ticks() {
+  timespec time{};
+  clock_gettime(CLOCK_BOOTTIME, &time);
+  const int64_t ticks_per_second = sysconf(_SC_CLK_TCK);
+  return time.tv_sec * ticks_per_second + time.tv_nsec * ticks_per_second / 1'000'000'000;
+}
+
+std::optional<uint64_t> read_process_start_ticks(int process_id) {
+  constexpr int kFieldsBeforeStartTime = 19;  // After the program name, which can contain any character.
+  std::string text;
+  std::getline(std::ifstream(fmt::format("/proc/{}/stat", process_id)), text, '\0');
+  std::istringstream fields(text.substr(text.rfind(')') + 1));
+  for (int index = 0; index < kFieldsBeforeStartTime; ++index) fields >> text;
+  uint64_t ticks = 0;
+  return fields >> ticks ? std::optional(ticks) : std::nullopt;
+}
 
 PeerProcess::PeerProcess(int process_id) : process_id_(process_id) {
   if (process_id == 0) return;

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <cstdint>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -37,6 +38,10 @@ constexpr bool resends_within_window(PeerKind kind) {
   return kind == PeerKind::kLinux || kind == PeerKind::kQemuClient || kind == PeerKind::kQemuServer ||
          is_nbdkit(kind);
 }
+
+// Both return the time since the boot, in the clock ticks of /proc.
+uint64_t read_boot_time_ticks();
+std::optional<uint64_t> read_process_start_ticks(int process_id);
 
 class PeerProcess {
  public:

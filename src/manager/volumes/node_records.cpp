@@ -89,10 +89,12 @@ Task<Result<pb::ControlMessage>> access_node_record(ClusterState& state, Session
   const std::string prefix = node->second.name + '/';
   pb::ControlMessage message;
   pb::NodeRecordReply& reply = *message.mutable_node_record_reply();
-  if (!request.has_replacement()) {
+  if (!request.has_replacement())
     reply = co_await read_related_records(state, session_id, prefix, request.key());
-    co_return message;
-  }
+  // A recovery by an earlier release has left no key.
+  const uint64_t recovery_key = state.cluster->recovery_key();
+  reply.set_recovery_id(recovery_key != 0 ? recovery_key : state.cluster->recovery_base_id());
+  if (!request.has_replacement()) co_return message;
   pb::NodeRecord& record = *request.mutable_replacement();
   if (const size_t size_bytes = record.ByteSizeLong(); size_bytes > kMaxRecordBytes) {
     co_return make_error(ErrorCode::kInvalidArgument, "the node record has {} bytes, and the limit is {}",

@@ -1,12 +1,12 @@
 """The manager keeps the restrictions of NBD export names for a daemon that loses all its files (rule F3)."""
 
 import select
+import subprocess
 
 import nbd
 import pytest
 
 from frontend_support import Daemon, connect_nbd
-from harness.known_issue import expect_defect, known_issue
 from harness.machine import TWINBLOCK, wait_until
 from pipelined_nbd_support import OLD_BLOCK, PipelinedNbdClient
 from recovery_support import lose_and_recover_metadata
@@ -122,15 +122,71 @@ def test_restriction_outlasts_the_state_beside_a_daemon_with_the_same_name_and_p
     assert "///volume~" in serve_in_container(cluster, "volume", "--preempt")[1]
 
 
-@known_issue("a daemon that loses its state while the metadata is lost gives an old client its new export")
-def test_restriction_outlasts_the_state_and_the_metadata(cluster):
-    daemon = start_daemon(cluster)
+def start_after_loss_of_state_and_metadata(cluster, peer_policy="direct"):
+    """Returns the daemon and the printed name of its new export."""
+    daemon = start_daemon(cluster, peer_policy)
     crash_with_client(daemon)
     lose_and_recover_metadata(cluster)
     daemon.start_without_state()
-    export_name = daemon.attach("volume", preempt=True)["nbd_export"]
-    with expect_defect():
-        assert export_name != "volume"
+    return daemon, daemon.attach("volume", preempt=True)["nbd_export"]
+
+
+def assert_refused_names(daemon):
+    for export_name in ("volume", ""):
+        with pytest.raises(nbd.Error):
+            connect_nbd(daemon.get_uri(export_name))
+
+
+def run_new_client(daemon, export_name="volume"):
+    command = ["qemu-io", "--format", "raw", "--cmd", "write 0 4k", daemon.get_uri(export_name)]
+    return subprocess.run(command, capture_output=True, check=False).returncode
+
+
+def test_restriction_outlasts_the_state_and_the_metadata(cluster):
+    daemon, export_name = start_after_loss_of_state_and_metadata(cluster)
+    assert export_name != "volume"
+    for restart_kind in ("planned", "crash"):
+        assert_refused_names(daemon)
+        daemon.restart(restart_kind)
+    assert_refused_names(daemon)
+    assert PipelinedNbdClient(daemon.socket_path, export_name).write_bytes(OLD_BLOCK) == 0
+    assert run_new_client(daemon) == run_new_client(daemon, "") == 0
+
+
+def test_unknown_clients_outlast_another_loss_of_the_state_until_they_are_forgotten(cluster):
+    daemon, _ = start_after_loss_of_state_and_metadata(cluster)
+    assert daemon.process.terminate() == 0
+    daemon.start_without_state()
+    assert not has_own_name(daemon)
+    assert_refused_names(daemon)
+    for arguments in (["--nbd-peers", "direct", "--forget-nbd-clients"], ["--nbd-peers", "direct"]):
+        assert daemon.process.terminate() == 0
+        daemon.extra_arguments = arguments
+        daemon.start_without_state()
+        assert has_own_name(daemon)
+        connect_nbd(daemon.get_uri("volume")).shutdown()
+
+
+@pytest.mark.parametrize("peer_policy", ["direct", "relay"])
+def test_only_a_relay_may_have_unknown_clients_after_a_reboot(cluster, peer_policy):
+    daemon, _ = start_after_loss_of_state_and_metadata(cluster, peer_policy)
+    assert daemon.process.terminate() == 0
+    daemon.reboot_without_state()
+    assert run_new_client(daemon, daemon.attach("volume")["nbd_export"]) == 0
+    if peer_policy == "direct":
+        connect_nbd(daemon.get_uri("volume"))
+    else:
+        assert run_new_client(daemon) != 0
+
+
+def test_daemon_that_keeps_its_state_through_a_recovery_has_no_unknown_clients(cluster):
+    daemon = start_daemon(cluster)
+    assert daemon.process.terminate() == 0
+    lose_and_recover_metadata(cluster)
+    for start in (daemon.start, daemon.start_without_state):
+        start()
+        assert has_own_name(daemon)
+        assert daemon.process.terminate() == 0
 
 
 def test_daemons_with_the_same_name_and_path_keep_the_empty_name_through_a_common_outage(cluster):

@@ -44,7 +44,8 @@ def read_log_page(address, subsystem_nqn, page):
 
 def test_wildcard_listener_advertises_the_dialed_address_and_a_plausible_temperature(cluster):
     # The wildcard covers only the loopback device of the test's network namespace.
-    cluster.serve(cluster.create_volume("data"), nvme_host_nqn=HOST_NQN, nvme_tcp="0.0.0.0:4420")
+    cluster.create_volume("data")
+    cluster.serve("data", nvme_host_nqn=HOST_NQN, nvme_tcp="0.0.0.0:4420", reference_clock="none")
     address = ("127.0.0.9", 4420)
     entry = read_log_page(address, DISCOVERY_NQN, 0x70)[1024:]
     assert (entry[512:768].rstrip(b" \0"), entry[32:64].rstrip(b" \0")) == (b"127.0.0.9", b"4420")

@@ -7,10 +7,10 @@ from functools import partial
 import pytest
 
 from frontend_support import STRIPE_UNIT_BYTES, find_first_group
-from harness.known_issue import expect_defect, known_issue
 from hidden_pause_support import KEEP_ALIVE_FEATURE, SET_FEATURES, WRITE, PausableExport, restart_targets
 from library_support import READ_ONLY
 from nvme_queue_support import connect_queues, serve_nvme
+from operations_support import assert_refused
 from pipelined_nbd_support import NEW_BLOCK, OLD_BLOCK, PipelinedNbdClient
 
 KEEP_ALIVE = 0x18
@@ -75,16 +75,33 @@ def send_old_write_after_new_one(export):
     return other.read_bytes()[:1]
 
 
-@known_issue("a pause is hidden if the clocks of the group's targets stop with that of the daemon")
-def test_write_of_an_expired_controller_replaces_no_later_one_after_a_pause_with_the_targets(cluster):
-    export = PausableExport(cluster, "exclusive", includes_targets=True)
+def open_export_beside_paused_targets(cluster, mode):
+    # libfaketime does not stop this clock, so it stands for that of the hypervisor.
+    arguments = ["--reference-clock", "/proc/uptime"]
+    return PausableExport(cluster, mode, includes_targets=True, daemon_arguments=arguments)
+
+
+@pytest.mark.parametrize("mode", ["exclusive", "shared"])
+def test_write_of_an_expired_controller_replaces_no_later_one_after_a_pause_with_the_targets(cluster, mode):
+    export = open_export_beside_paused_targets(cluster, mode)
     export.connect_host()
-    with export.pause_machine():
+    # The clock has a resolution of 1 s, so the measured pause can be 2 s shorter.
+    with export.pause_machine(7):
         pass
-    data = send_old_write_after_new_one(export)
-    assert data in (OLD_BLOCK[:1], NEW_BLOCK[:1])
-    with expect_defect():
-        assert data == NEW_BLOCK[:1]
+    assert send_old_write_after_new_one(export) == NEW_BLOCK[:1]
+
+
+def test_short_pause_with_the_targets_ends_no_controller(cluster):
+    export = open_export_beside_paused_targets(cluster, "shared")
+    export.connect_host(60_000)
+    with export.pause_machine(2):
+        pass
+    assert send_old_write_after_new_one(export) == OLD_BLOCK[:1]
+
+
+@pytest.mark.parametrize("path, message", [("/missing", "cannot open"), ("/dev/null", "is no PTP device")])
+def test_unusable_reference_clock_is_refused(cluster, path, message):
+    assert_refused(cluster.run("serve", "volume", nvme_tcp=0, reference_clock=path, check=False), message)
 
 
 def test_write_of_an_expired_controller_replaces_no_later_one_after_the_targets_got_new_clocks(

@@ -25,7 +25,7 @@ with socket.create_connection((sys.argv[1], 4420), 30, (sys.argv[2], 0)) as conn
 def test_other_local_user_cannot_connect_from_any_local_address(cluster, listen_host, source_host):
     # The address exists only in the test's network namespace.
     subprocess.run(["ip", "address", "add", source_host, "dev", "lo"], check=True)
-    cluster.serve(cluster.create_volume("volume"), nvme_tcp=f"{listen_host}:4420")
+    cluster.serve(cluster.create_volume("volume"), nvme_tcp=f"{listen_host}:4420", reference_clock="none")
     command = [sys.executable, "-c", CONNECT_SCRIPT, listen_host.strip("[]"), source_host]
     assert run_program(*command) == "128"
     assert run_program(*command, user="nobody", cwd="/") == "0"

@@ -44,6 +44,50 @@ TEST_F(HiddenPauseMeterTest, PauseThatSeveralTargetsShowCountsOnce) {
   expect_total_pause(14s);
 }
 
+class ReferenceClockTest : public HiddenPauseMeterTest {
+ protected:
+  ReferenceClockTest() {
+    const auto read_clock = [this] {
+      ++reading_count;
+      return HiddenPauseMeter::Sample{now + reference_offset, 1ns, now, now};
+    };
+    meter.set_reference_clock({"hypervisor", read_clock});
+  }
+
+  void measure_after_reply() {
+    exchange_message("first");
+    meter.measure_total_pause();
+  }
+
+  Duration reference_offset = 1000h;
+  int reading_count = 0;
+};
+
+TEST_F(ReferenceClockTest, PauseOfAllMachinesCountsAndOneThatTheTargetsShowCountsOnce) {
+  reference_offset += 14s;
+  measure_after_reply();
+  expect_total_pause(14s);
+  reference_offset += 10s;
+  pause_machine(10s);
+  measure_after_reply();
+  expect_total_pause(24s);
+}
+
+TEST_F(ReferenceClockTest, ClockThatHasSteppedBackHidesNoLaterPause) {
+  for (const Duration change : {-3600s, 14s}) {
+    reference_offset += change;
+    measure_after_reply();
+  }
+  expect_total_pause(14s);
+}
+
+TEST_F(ReferenceClockTest, WritesBetweenTwoBatchesOfRepliesShareOneReading) {
+  reading_count = 0;
+  for (const char* name : {"first", "second"}) exchange_message(name);
+  for (int count = 0; count < 100; ++count) meter.measure_total_pause();
+  EXPECT_EQ(reading_count, 1);
+}
+
 TEST_F(HiddenPauseMeterTest, ReplyFromBeforeThePauseDoesNotCountItAgain) {
   const TimePoint send_time = now;
   const uint32_t clock_ticks = read_target_clock("second");
