@@ -55,5 +55,4 @@ The drives, the metadata and all running processes are equal in both until that 
 If the write had never reached that replica, the faulty history would be [the restore of all copies](../decisions/indistinguishable-restores.md), with the same old data. The argument depends on
 one premise: the loss of a target and a later power loss need no operator. `confirm_site_reboot` gives up that premise, and removes the case.
 
-The deletion of the late replica is no boundary, and is still open (`OnlyCopyOfTheWriteIsNotDeleted`). To keep it as a diverged replica would block new attachments until an operator
-acts, also in the harmless history. An [attempt](late-former-replica-was-deleted-with-the-only-copy.md) was undone.
+The deletion of the late replica is no boundary, and has [a fix of its own](late-former-replica-was-deleted-with-the-only-copy.md).

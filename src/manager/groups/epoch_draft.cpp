@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "manager/groups/disconnected_mirrors.h"
+#include "manager/groups/late_writes.h"
 #include "manager/groups/lost_blocks.h"
 #include "manager/groups/map_repair.h"
 #include "manager/health/drive_witnesses.h"
@@ -69,6 +70,7 @@ pb::Replica* EpochDraft::add_replica(Drive& drive, pb::ReplicaState replica_stat
       assignment == nullptr || assignment->replica == nullptr ? 0 : assignment->replica->incarnation();
   if (previous_incarnation != replica.incarnation() && is_witnessed(drive, previous_incarnation))
     replica.set_witnessed_incarnation(previous_incarnation);
+  add_restored_writes(group, drive, replica);
   return &replica;
 }
 

@@ -8,6 +8,7 @@
 #include "manager/groups/fence_history.h"
 #include "manager/groups/group_reconciler.h"
 #include "manager/groups/handover.h"
+#include "manager/groups/late_writes.h"
 #include "manager/groups/lost_blocks.h"
 #include "manager/groups/refused_writes.h"
 #include "manager/groups/salvage_sources.h"
@@ -97,6 +98,7 @@ void GroupReconciler::handle_update_result(const Shard& shard, const pb::TargetU
     });
   }
   handle_handover_results(state_, outbox_, shard, result);
+  handle_comparison_results(state_, outbox_, shard, result);
   for (const pb::GroupEpoch& entry : result.installs())
     confirm_epoch(entry, &AssignmentProgress::install_confirmed);
   for (const pb::GroupEpoch& entry : result.activations()) {

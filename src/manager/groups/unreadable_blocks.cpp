@@ -4,6 +4,7 @@
 
 #include "base/simulation_hooks.h"
 #include "manager/groups/destination_filter.h"
+#include "manager/groups/late_writes.h"
 #include "manager/groups/lost_blocks.h"
 
 namespace twinblock::manager {
@@ -68,6 +69,8 @@ std::map<GroupId, const pb::UnreadableBlocks*> list_unreadable_blocks(const Clus
 }
 
 bool may_hold_unreadable_blocks(const Group& group, const ReplicaAssignment& assignment) {
+  // Its late writes reach the members in the same way.
+  if (is_restoring_late_writes(group, *assignment.drive)) return !group.is_eligible(assignment);
   return !(group.is_eligible(assignment) && assignment.is_running()) && !assignment.is_superfluous &&
          (has_unreadable_blocks(group) || may_hold_lost_versions(group, assignment)) &&
          is_rule_enabled(ProtocolRule::kR8FormerReplicas);

@@ -10,6 +10,7 @@
 #include "manager/groups/unreadable_blocks.h"
 #include "manager/health/group_waits.h"
 #include "manager/metadata/revision_quorum.h"
+#include "manager/status/late_write_status.h"
 #include "protocol/problem.h"
 
 namespace twinblock::manager {
@@ -231,6 +232,7 @@ void add_groups(const ClusterState& state, const RebuildProgress& progress, pb::
   add_blocks_behind_failed_links(state, problems);
   add_unreadable_blocks(state, true, problems);
   add_unreadable_blocks(state, false, problems);
+  add_late_writes(state, problems);
 }
 
 void RackCheck::add_problems(ProblemList& problems) {

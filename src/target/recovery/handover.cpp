@@ -11,20 +11,6 @@ namespace {
 
 constexpr int kHandoverWorkerCount = 8;
 
-Task<bool> has_version(ReplicaContext& context, BlockRange range, Version version) {
-  RunScanner scanner(context.store, range, ReadMode::kMetadata);
-  while (co_await scanner.read_next()) {
-    RunCursor cursor(scanner.get_runs());
-    const uint32_t end_block = scanner.get_window().get_end_block();
-    for (uint32_t block = scanner.get_window().first_block; block < end_block;) {
-      const BlockRun run = cursor.get_run(block, end_block);
-      if (run.has_flag(kRunSuspect) || run.has_flag(kRunDamaged) || run.version < version) co_return false;
-      block = run.get_end_block();
-    }
-  }
-  co_return scanner.get_status().is_ok();
-}
-
 Task<> run_worker(ReplicaContext& context, const pb::Handover& handover, int first_index, bool& is_complete) {
   for (int index = first_index; is_complete && index < handover.ranges_size();
        index += kHandoverWorkerCount) {
@@ -41,6 +27,20 @@ Task<> run_worker(ReplicaContext& context, const pb::Handover& handover, int fir
 }
 
 }  // namespace
+
+Task<bool> has_version(ReplicaContext& context, BlockRange range, Version version) {
+  RunScanner scanner(context.store, range, ReadMode::kMetadata);
+  while (co_await scanner.read_next()) {
+    RunCursor cursor(scanner.get_runs());
+    const uint32_t end_block = scanner.get_window().get_end_block();
+    for (uint32_t block = scanner.get_window().first_block; block < end_block;) {
+      const BlockRun run = cursor.get_run(block, end_block);
+      if (run.has_flag(kRunSuspect) || run.has_flag(kRunDamaged) || run.version < version) co_return false;
+      block = run.get_end_block();
+    }
+  }
+  co_return scanner.get_status().is_ok();
+}
 
 Task<bool> copy_unsettled_blocks(ReplicaContext& context, const pb::Handover& handover) {
   if (!is_rule_enabled(ProtocolRule::kR9Handover)) co_return true;

@@ -7,6 +7,9 @@
 
 namespace twinblock {
 
+// Whether each block of `range` has `version` or a higher one, and is neither suspect nor damaged.
+Task<bool> has_version(ReplicaContext& context, BlockRange range, Version version);
+
 // For the successor. Copies the blocks of `handover`, and returns whether it then has at least their
 // versions, and no suspect block.
 Task<bool> copy_unsettled_blocks(ReplicaContext& context, const pb::Handover& handover);

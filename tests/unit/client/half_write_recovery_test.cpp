@@ -243,14 +243,105 @@ TEST_F(KnownIssueOfLateFormerReplicas, RestoredMembersServeNoOldDataAfterTheirWa
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_outdated), "is_outdated");
 }
 
-TEST_F(KnownIssueOfLateFormerReplicas, OnlyCopyOfTheWriteIsNotDeleted) {
-  ASSERT_NO_FATAL_FAILURE(return_after_restore_of_members(70s));
-  simulation_.run_for(10s);
-  const pb::ClusterStatus status = get_status();
-  const auto target = std::ranges::find(status.targets(), first_->process.get_name(), &pb::TargetStatus::id);
-  ASSERT_EQ(target->drives(0).state(), "up");
-  const bool is_deleted = target->drives(0).used_bytes() < kChunkBytes;
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_deleted), "is_deleted");
+class LateWriteTest : public LateFormerReplicaTest {
+ protected:
+  void SetUp() override {
+    ASSERT_NO_FATAL_FAILURE(LateFormerReplicaTest::SetUp());
+    ASSERT_NO_FATAL_FAILURE(return_after_restore_of_members(70s));
+    simulation_.run_for(10s);
+  }
+
+  bool is_late_replica_deleted() {
+    const pb::ClusterStatus status = get_status();
+    const auto target =
+        std::ranges::find(status.targets(), first_->process.get_name(), &pb::TargetStatus::id);
+    EXPECT_EQ(target->drives(0).state(), "up");
+    return target->drives(0).used_bytes() < kChunkBytes;
+  }
+
+  // Empty if the status has no such problem.
+  std::string describe_late_writes() {
+    const pb::ClusterStatus status = get_status();
+    const auto problem =
+        std::ranges::find(status.problems(), pb::PROBLEM_CAUSE_LATE_WRITES, &pb::Problem::cause);
+    return problem == status.problems().end() ? "" : problem->description();
+  }
+
+  ErrorCode decide_late_writes(bool restores) {
+    pb::AdminRequest request;
+    request.mutable_salvage_volume()->set_name("data");
+    request.mutable_salvage_volume()->set_restore_late_writes(restores);
+    request.mutable_salvage_volume()->set_discard_late_writes(!restores);
+    return simulation_.run_task(admin_connection_->call_admin(request, administrator_.get_time() + 60s))
+        .get_status()
+        .get_code();
+  }
+
+  void fence_writer() {
+    pb::AdminRequest request;
+    request.mutable_fence_node()->set_volume_name("data");
+    request.mutable_fence_node()->set_node_name(writer_->process.get_name());
+    run_admin(request);
+  }
+
+  void expect_decided_block(uint8_t value) {
+    simulation_.run_for(40s);
+    EXPECT_EQ(describe_late_writes(), "");
+    EXPECT_TRUE(is_late_replica_deleted());
+    EXPECT_TRUE(read_block() == make_bytes(value));
+  }
+};
+
+TEST_F(LateWriteTest, OnlyCopyOfTheWriteIsNotDeleted) {
+  const std::string range = fmt::format("4096 bytes at {} of data", kOffsetBytes);
+  EXPECT_THAT(describe_late_writes(), testing::HasSubstr(range));
+  first_->shard.reset();
+  restart_manager();
+  simulation_.run_for(20s);
+  start_target(*first_);
+  simulation_.run_for(70s);
+  EXPECT_THAT(describe_late_writes(), testing::HasSubstr(range));
+  EXPECT_FALSE(is_late_replica_deleted());
+}
+
+TEST_F(LateWriteTest, RestoreWaitsForTheEndOfTheWritersAndReturnsTheWrite) {
+  EXPECT_EQ(decide_late_writes(true), ErrorCode::kBusy);
+  fence_writer();
+  ASSERT_EQ(decide_late_writes(true), ErrorCode::kOk);
+  EXPECT_TRUE(read_block() == new_data_);
+  expect_decided_block(kNewValue);
+}
+
+TEST_F(LateWriteTest, DiscardDeletesTheReplica) {
+  ASSERT_EQ(decide_late_writes(false), ErrorCode::kOk);
+  expect_decided_block(kOldValue);
+}
+
+TEST_F(LateWriteTest, OverwriteDeletesTheReplicaWithoutAnOperator) {
+  fence_writer();
+  const Bytes data = make_bytes(0x55);
+  ASSERT_EQ(wait_for(start_io(attach(pb::ATTACHMENT_MODE_EXCLUSIVE).volume->write(kOffsetBytes, data))),
+            ErrorCode::kOk);
+  expect_decided_block(0x55);
+}
+
+TEST_F(LateWriteTest, RebuildPrefersAnotherDrive) {
+  Target& member = get_replica_target(0);
+  member.shard.reset();
+  ASSERT_TRUE(wait_until([&] { return !get_replica_state(member); }));
+  simulation_.run_for(30s);
+  EXPECT_FALSE(get_replica_state(*first_));
+  fence_writer();
+  ASSERT_EQ(decide_late_writes(true), ErrorCode::kOk);
+  EXPECT_TRUE(read_block() == new_data_);
+}
+
+TEST_F(LateWriteTest, ReplicaStillRepairsABlockThatIsCorruptOnAllMembers) {
+  for (const int index : {0, 1}) damage_blocks(get_replica_target(index), 1);
+  Client& reader = attach(pb::ATTACHMENT_MODE_READ_ONLY);
+  read_bytes(reader, 0);
+  simulation_.run_for(20s);
+  EXPECT_TRUE(read_bytes(reader, 0) == make_bytes(1));
 }
 
 TEST_F(HalfWriteTest, ReturnedMirrorDisprovesACorruptWriteAfterARestartOfItsHolder) {
