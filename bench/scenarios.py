@@ -36,6 +36,7 @@ from main_job import (
 )
 from mixed_io import measure_interference
 from overload import measure_backlogs, measure_hot_spots
+from skewed_load import calibrate_shard, check_prediction, simulate_deployment
 
 # Long enough for the log to wrap and space reclaim to start.
 STEADY = "--warmup 4"
@@ -296,6 +297,9 @@ SCENARIOS: dict[str, Callable[[Settings], Json]] = {
     "B29": measure_hot_spots,
     "B30": measure_backlogs,
     "B31": measure_full_links,
+    "B33": simulate_deployment,
+    "B33-calibration": calibrate_shard,
+    "B33-check": check_prediction,
     "curve": measure_latency_curve,
     "B4-floor": measure_deployment_floor,
     "encryption": measure_encryption,
