@@ -124,6 +124,7 @@ Result<TargetConfig> load_target_config(const std::string& path) {
     config.cluster.revocation_directories.emplace_back(directory);
   reader.require_keys({"listen", "drives"});
   reader.read_string("rack", config.rack, std::bind_front(validate_name, "rack"));
+  reader.read_boolean("start_drained", config.starts_drained);
   reader.read_paths("drives", config.drive_paths);
   config.shard_count = choose_shard_count(config.drive_paths.size(), 1);
   reader.read_integer("shards", config.shard_count, 1, kMaxShardCount);

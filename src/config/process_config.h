@@ -47,6 +47,7 @@ struct TargetConfig {
   std::string advertised_host;
   std::string metrics_address;
   std::string rack;
+  bool starts_drained = false;
   std::vector<std::string> drive_paths;
   uint32_t shard_count = 0;  // At most the number of drives.
   bool is_buffered = false;

@@ -424,9 +424,7 @@ Result<std::string> MaintenanceService::remove_drives(const pb::ChangeTarget& re
 }
 
 pb::AdminReply MaintenanceService::start_rebalance() {
-  state_.edit_cluster().set_is_rebalancing(true);
-  state_.edit_cluster().clear_is_rebalance_cancelled();
-  start_moves();
+  mover_.start_rebalance();
   pb::AdminReply reply;
   if (state_.cluster->is_rebalancing()) {
     reply.set_message(fmt::format("moving about {} replicas", count_pending_moves()));

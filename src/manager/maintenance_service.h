@@ -12,7 +12,11 @@ namespace twinblock::manager {
 class MaintenanceService {
  public:
   MaintenanceService(ClusterState& state, Placement& placement, FailureDetector& detector, Outbox& outbox)
-      : state_(state), mover_(state, placement), detector_(detector), outbox_(outbox) {}
+      : state_(state),
+        placement_(placement),
+        mover_(state, placement),
+        detector_(detector),
+        outbox_(outbox) {}
 
   Task<Result<pb::AdminReply>> change_target(pb::ChangeTarget request, CommandExecution execution);
   // Adds what `target restart` needs to know of each target.
@@ -22,6 +26,7 @@ class MaintenanceService {
   pb::AdminReply cancel_rebalance();
   void start_moves() { mover_.start_moves(); }
   uint32_t count_pending_moves() const { return mover_.count_pending_moves(); }
+  uint64_t find_provisionable_bytes() const { return placement_.find_provisionable_bytes(); }
 
  private:
   Result<Target*> find_target(const std::string& name);
@@ -35,6 +40,7 @@ class MaintenanceService {
   Result<std::string> remove_drives(const pb::ChangeTarget& request, const DriveList& drives);
 
   ClusterState& state_;
+  Placement& placement_;
   ReplicaMover mover_;
   FailureDetector& detector_;
   Outbox& outbox_;

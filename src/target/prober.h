@@ -1,4 +1,5 @@
-// Measures, at the manager's request, the round trip to other shards and the latency of this shard's drives.
+// Measures, at the manager's request, the round trip or the rate to other shards, and the latency of this
+// shard's drives.
 #pragma once
 
 #include <deque>
@@ -11,9 +12,8 @@ namespace twinblock {
 
 class Prober {
  public:
-  Prober(Environment& environment, Network& data_network,
-         const std::vector<std::unique_ptr<TargetDrive>>& drives)
-      : environment_(environment), network_(data_network), drives_(drives) {}
+  Prober(RecoveryAgent& agent, Network& data_network, const std::vector<std::unique_ptr<TargetDrive>>& drives)
+      : environment_(agent.environment), agent_(agent), network_(data_network), drives_(drives) {}
 
   // A probe runs until 2 s after the last request that names its subject.
   void handle_request(const pb::ProbeRequest& request);
@@ -29,15 +29,17 @@ class Prober {
     TaskScope task;
   };
 
-  Probe& renew_probe(const std::string& subject);
+  Probe& renew_probe(const std::string& subject, bool measures_rate);
   void finish_sample(Probe& probe);
   Task<> probe_shard(Probe& probe, pb::ProbedShard shard);
   Task<> probe_drive(Probe& probe, TargetDrive& drive);
 
   Environment& environment_;
+  RecoveryAgent& agent_;
   Network& network_;
   const std::vector<std::unique_ptr<TargetDrive>>& drives_;
-  std::map<std::string, Probe> probes_;  // By ProbeResult.subject.
+  // By ProbeResult.subject and ProbedShard.measures_rate.
+  std::map<std::pair<std::string, bool>, Probe> probes_;
 };
 
 }  // namespace twinblock

@@ -20,7 +20,8 @@ struct TargetShardOptions {
   std::string target_name;
   std::string cluster_id;
   std::string rack;
-  uint64_t incarnation = 0;  // Random, and the same for all shards of one process.
+  bool starts_drained = false;  // See pb::RegisterShard.
+  uint64_t incarnation = 0;     // Random, and the same for all shards of one process.
   uint32_t shard_index = 0;
   uint32_t shard_count = 1;
   std::string listen_address;

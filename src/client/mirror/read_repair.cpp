@@ -26,8 +26,10 @@ ReplicaMask select_read_candidates(const EpochContext& context) {
 // others.
 int choose_primary(const EpochContext& context, const BlockRange& range) {
   ReplicaMask candidates = select_read_candidates(context);
-  uint32_t rank =
-      (range.first_block / kStripeUnitBlockCount + range.segment.index) % std::popcount(candidates);
+  // With the volume, so that the first blocks of all volumes are not read from one replica of a group.
+  uint32_t rank = (range.first_block / kStripeUnitBlockCount + range.segment.index +
+                   to_integer(range.segment.get_volume_id()) - 1) %
+                  std::popcount(candidates);
   if (should_inject_fault("client_read_other_replica")) rank = (rank + 1) % std::popcount(candidates);
   for (; rank > 0; --rank) candidates &= candidates - 1;
   int primary = std::countr_zero(candidates);

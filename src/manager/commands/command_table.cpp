@@ -3,6 +3,7 @@
 #include "manager/commands/credential_revocation.h"
 #include "manager/commands/metadata_commands.h"
 #include "manager/health/diverged_replicas.h"
+#include "manager/health/target_checks.h"
 #include "manager/status/node_problems.h"
 #include "manager/volumes/attachment_evidence.h"
 #include "manager/volumes/node_service.h"
@@ -326,6 +327,8 @@ constexpr Command kCommands[] = {
      .deduplication = Deduplication::kResumable,
      .check = check_target_change,
      .execute = [](Call call) -> ReplyTask {
+       if (call.request.change_target().action() == pb::TARGET_ACTION_TEST)
+         return test_target(call.leader.state, call.leader.outbox, call.request.change_target());
        return call.leader.maintenance.change_target(call.request.change_target(), *call.execution);
      },
      .finish = finish_target_change},

@@ -1,12 +1,12 @@
 // Chooses groups for volumes and drives for replicas. See journal/decisions/placement.md.
 #pragma once
 
-#include "manager/placement/pool_capacity.h"
+#include "manager/placement/lagging_drives.h"
+#include "manager/placement/source_balance.h"
 
 namespace twinblock::manager {
 
-// A volume with more groups spreads in proportion to capacity by itself, so moves do not count its groups.
-constexpr size_t kMaxSpreadGroupCount = 128;
+constexpr uint64_t kMaxVolumeBytes = uint64_t{256} << 40;
 
 class Placement {
  public:
@@ -15,6 +15,8 @@ class Placement {
   // Charges an extent of at least `size_bytes` to existing and new groups. The caller links them to the
   // volume. Fails with kNoSpace or kUnavailable, and then changes nothing.
   Result<pb::VolumeExtent> allocate_extent(const pb::VolumeRecord& volume, uint64_t size_bytes);
+  // See ClusterStatus.provisionable_bytes.
+  uint64_t find_provisionable_bytes();
 
   // E3. Prefers a drive with physical space in a rack that `members` do not use, and spreads concurrent
   // copies over the targets. Returns null if no target is left. The replica is assumed to take at least
@@ -37,7 +39,7 @@ class Placement {
 
   // For a caller with further conditions.
   DestinationFilter make_move_filter(const Group& group, const Drive& source);
-  Drive* choose_copy_destination(const Group& group, DestinationFilter filter) const;
+  Drive* choose_copy_destination(const Group& group, DestinationFilter filter);
   // Positive if the move widens a stripe or an affinity, or exceeds mirror_target_limit.
   double get_locality_penalty(const Group& group, const DestinationFilter& filter,
                               const Drive& destination) const;
@@ -48,14 +50,18 @@ class Placement {
   const PoolCapacity& get_capacity();
 
  private:
+  // The limit of a new extent that the rebuild reserve and the requested third copies set.
+  uint64_t get_surplus_bytes(uint32_t copy_count);
   DestinationFilter make_copy_filter(const Group& group, DriveList members) const;
   // Ignores the provisioned bytes, and then the racks too.
-  Drive* choose_fallback_destination(const Group& group, DestinationFilter filter) const;
+  Drive* choose_fallback_destination(const Group& group, DestinationFilter filter);
   // `filter` is from make_move_filter(). If no further rack has space, the group keeps those that it has.
   Drive* choose_drive_for_move(const Group& group, DestinationFilter filter);
 
   ClusterState& state_;
   std::optional<PoolCapacity> capacity_;
+  RebuildSources rebuild_sources_;  // Reset with capacity_.
+  PoolMedians medians_{state_};
 };
 
 }  // namespace twinblock::manager

@@ -3,7 +3,6 @@
 #include "base/simulation_hooks.h"
 #include "manager/groups/local_move.h"
 #include "manager/groups/unreadable_blocks.h"
-#include "manager/placement/rebalance_planner.h"
 #include "manager/placement/stripe_positions.h"
 
 namespace twinblock::manager {
@@ -67,6 +66,10 @@ class SimulatedMoves {
   ClusterState& state_;
   std::map<GroupId, std::vector<Group::DriveAllocation>> original_allocations_;
 };
+
+std::pair<uint64_t, uint64_t> get_pool_versions(const ClusterState& state) {
+  return {state.capacity_version, state.cluster->last_volume_id()};
+}
 
 pb::PlannedMove describe_move(const Group& group, const Drive& source, const Drive& destination) {
   pb::PlannedMove move;
@@ -170,20 +173,32 @@ pb::RebalancePlan ReplicaMover::plan_rebalance() {
     return planner.choose_move(source);
   };
   pb::RebalancePlan plan;
-  for (int previous_count = -1; std::exchange(previous_count, plan.moves_size()) < plan.moves_size();) {
-    for (const Drive* source : list_fullest_drives_first(state_)) {
-      const std::optional<BalanceMove> move = choose_move(*source);
-      if (!move) continue;
-      if (plan.moves_size() >= kMaxPlannedMoveCount) {
-        plan.set_unlisted_move_count(std::max(estimate_balance_move_count(), 1U));
-        return plan;
-      }
-      for (Group* group : move->groups) {
-        *plan.add_moves() = describe_move(*group, *source, *move->destination);
-        moves.move_group(*group, *source, *move->destination);
+  // Returns false once the list is full.
+  const auto add_move = [&](const std::optional<BalanceMove>& move, const Drive& source) {
+    if (!move) return true;
+    if (plan.moves_size() >= kMaxPlannedMoveCount) {
+      plan.set_unlisted_move_count(std::max(estimate_balance_move_count(), 1U));
+      return false;
+    }
+    for (Group* group : move->groups) {
+      *plan.add_moves() = describe_move(*group, source, *move->destination);
+      moves.move_group(*group, source, *move->destination);
+    }
+    return true;
+  };
+  const auto add_balance_moves = [&] {
+    for (int previous_count = -1; std::exchange(previous_count, plan.moves_size()) < plan.moves_size();) {
+      for (const Drive* source : list_fullest_drives_first(state_)) {
+        if (!add_move(choose_move(*source), *source)) return false;
       }
     }
+    return true;
+  };
+  if (!add_balance_moves()) return plan;
+  for (const ReplicaLocation& replica : list_concentrated_replicas(planner)) {
+    if (!add_move(choose_spreading_move(planner, replica), state_.drives.at(replica.drive_uuid))) return plan;
   }
+  if (!add_balance_moves()) return plan;
   plan.set_obstacle(planner.find_obstacle());
   return plan;
 }
@@ -192,7 +207,53 @@ std::string ReplicaMover::find_rebalance_obstacle() const {
   return RebalancePlanner(state_, placement_, compute_fill_threshold(true)).find_obstacle();
 }
 
+void ReplicaMover::start_rebalance() {
+  state_.edit_cluster().set_is_rebalancing(true);
+  state_.edit_cluster().clear_is_rebalance_cancelled();
+  if (std::exchange(spread_versions_, get_pool_versions(state_)) != get_pool_versions(state_))
+    spread_group_ids_.clear();
+  start_moves();
+}
+
+std::vector<ReplicaLocation> ReplicaMover::list_concentrated_replicas(const RebalancePlanner& planner) const {
+  std::vector<ReplicaLocation> replicas = planner.list_concentrated_replicas();
+  if (spread_versions_ == get_pool_versions(state_))
+    std::erase_if(replicas, [&](const ReplicaLocation& replica) {
+      return spread_group_ids_.contains(replica.group_id);
+    });
+  return replicas;
+}
+
+std::optional<BalanceMove> ReplicaMover::choose_spreading_move(const RebalancePlanner& planner,
+                                                               const ReplicaLocation& replica) {
+  Group* group = state_.find_group(to_integer(replica.group_id));
+  const Drive* source = state_.find_drive(replica.drive_uuid);
+  if (group == nullptr || source == nullptr) return std::nullopt;
+  return planner.choose_spreading_move(*group, *source);
+}
+
+// Returns whether a replica waits for a running move.
+bool ReplicaMover::continue_spreading(const RebalancePlanner& planner) {
+  int move_count = 0;
+  std::erase_if(concentrated_replicas_, [&](const ReplicaLocation& replica) {
+    Drive* source = state_.find_drive(replica.drive_uuid);
+    if (source == nullptr || spread_group_ids_.contains(replica.group_id)) return true;
+    if (move_count == kMaxBalanceMoveCount || count_running_moves(*source) >= kMaxMovesPerDrive) return false;
+    const std::optional<BalanceMove> move = choose_spreading_move(planner, replica);
+    if (!move) return true;
+    ++move_count;
+    if (move->destination->incoming_copy_count >= kMaxMovesPerDrive) return false;
+    for (Group* group : move->groups) {
+      spread_group_ids_.insert(group->get_id());
+      start_move(*group, *source, *move->destination);
+    }
+    return true;
+  });
+  return !concentrated_replicas_.empty();
+}
+
 void ReplicaMover::end_rebalance() {
+  concentrated_replicas_.clear();
   state_.edit_cluster().set_is_rebalancing(false);
   max_destination_count_ = 0;
 }
@@ -289,6 +350,7 @@ Drive* ReplicaMover::choose_relief_destination(Group& group, const Drive& source
 // Each drive starts one move in a pass, as in plan_rebalance().
 bool ReplicaMover::continue_rebalance(double fill_threshold) {
   const RebalancePlanner planner(state_, placement_, fill_threshold);
+  if (continue_spreading(planner)) return true;
   bool is_moving = false;
   int move_count = 0;
   for (uint32_t pass = 0; pass < kMaxMovesPerDrive && (pass == 0 || move_count > 0); ++pass) {
@@ -304,7 +366,11 @@ bool ReplicaMover::continue_rebalance(double fill_threshold) {
       if (++move_count == kMaxBalanceMoveCount) return true;
     }
   }
-  return is_moving || move_count > 0;
+  if (is_moving || move_count > 0) return true;
+  // Last, because the moves for balance spread most volumes too.
+  const size_t spread_count = spread_group_ids_.size();
+  concentrated_replicas_ = list_concentrated_replicas(planner);
+  return continue_spreading(planner) || spread_group_ids_.size() > spread_count;
 }
 
 uint32_t ReplicaMover::estimate_balance_move_count() const {
@@ -328,7 +394,9 @@ uint32_t ReplicaMover::count_pending_moves() const {
       move_count += count_running_moves(drive);
     }
   }
-  return is_rebalancing ? std::max(move_count + estimate_balance_move_count(), 1U) : move_count;
+  return is_rebalancing ? std::max<uint32_t>(
+                              move_count + concentrated_replicas_.size() + estimate_balance_move_count(), 1)
+                        : move_count;
 }
 
 }  // namespace twinblock::manager

@@ -2,7 +2,7 @@
 // destination before it drops its source.
 #pragma once
 
-#include "manager/groups/placement.h"
+#include "manager/placement/rebalance_planner.h"
 
 namespace twinblock::manager {
 
@@ -25,6 +25,7 @@ class ReplicaMover {
   pb::RebalancePlan plan_rebalance();
   // See RebalancePlan.obstacle.
   std::string find_rebalance_obstacle() const;
+  void start_rebalance();
   // Its running moves continue.
   void end_rebalance();
 
@@ -40,6 +41,11 @@ class ReplicaMover {
   double compute_fill_threshold(bool is_rebalancing) const;
   Drive* choose_relief_destination(Group& group, const Drive& source, double fill_threshold);
   bool relieve_filling_drives(double fill_threshold);
+  // Those that this leader has not moved for that reason since the pool or its volumes last changed.
+  std::vector<ReplicaLocation> list_concentrated_replicas(const RebalancePlanner& planner) const;
+  std::optional<BalanceMove> choose_spreading_move(const RebalancePlanner& planner,
+                                                   const ReplicaLocation& replica);
+  bool continue_spreading(const RebalancePlanner& planner);
   bool continue_rebalance(double fill_threshold);
   bool awaits_absent_destination();
   uint32_t estimate_balance_move_count() const;
@@ -50,6 +56,10 @@ class ReplicaMover {
   std::map<std::pair<GroupId, std::string>, std::string> drain_plan_;
   size_t max_destination_count_ = 0;  // Of the placeable drives during this rebalance.
   TimePoint destination_deadline_;
+  std::vector<ReplicaLocation> concentrated_replicas_;  // Still to be examined in this rebalance.
+  // A move for balance can concentrate a few volumes again, so only one move of each group ensures an end.
+  std::set<GroupId> spread_group_ids_;
+  std::pair<uint64_t, uint64_t> spread_versions_;  // See get_pool_versions().
 };
 
 }  // namespace twinblock::manager

@@ -6,12 +6,22 @@ namespace {
 constexpr uint32_t kSaturatedPercent = 80;
 // Half of a 1 Gbit/s link.
 constexpr uint64_t kHeavyBytesPerSecond = 64'000'000;
+// Below a link of 50 Mbit/s.
+constexpr uint64_t kMinBulkBytesPerSecond = 3'000'000;
+// The mirror of a full link has about the same rate and can have no queue, and the rates are sampled apart.
+constexpr double kFullLinkTrafficFraction = 0.7;
 
 uint64_t get_traffic(const Drive& drive) { return drive.report.traffic_bytes_per_second(); }
 
 uint64_t get_traffic(const Shard& shard) {
   uint64_t bytes_per_second = 0;
   for (const Drive* drive : shard.drives) bytes_per_second += get_traffic(*drive);
+  return bytes_per_second;
+}
+
+uint64_t get_traffic(const Target& target) {
+  uint64_t bytes_per_second = 0;
+  for (const auto& [index, shard] : target.shards) bytes_per_second += get_traffic(*shard);
   return bytes_per_second;
 }
 
@@ -37,6 +47,23 @@ bool is_shard_busy(const ClusterState& state, const Shard& shard) {
          (traffic >= kHeavyBytesPerSecond && std::ranges::none_of(state.shards, [&](const auto& entry) {
             return entry.second.target != shard.target && get_traffic(entry.second) >= traffic;
           }));
+}
+
+std::vector<const Target*> list_bulk_io_targets(const ClusterState& state) {
+  double max_traffic = 0;
+  for (const auto& [name, target] : state.targets)
+    max_traffic = std::max(max_traffic, static_cast<double>(get_traffic(target)));
+  std::vector<const Target*> targets;
+  for (const auto& [name, target] : state.targets) {
+    const uint64_t traffic = get_traffic(target);
+    uint64_t small_io_traffic = 0;  // One block and the fixed cost of each request.
+    for (const auto& [index, shard] : target.shards)
+      small_io_traffic += (shard->reads_per_second + shard->writes_per_second) * 2 * kBlockSize;
+    if (traffic >= small_io_traffic + std::max(kMinBulkBytesPerSecond, traffic / 4) &&
+        static_cast<double>(traffic) >= kFullLinkTrafficFraction * max_traffic)
+      targets.push_back(&target);
+  }
+  return targets;
 }
 
 bool has_most_traffic(const ClusterState& state, const Drive& drive) {

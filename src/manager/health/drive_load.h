@@ -9,6 +9,8 @@ namespace twinblock::manager {
 bool is_shard_saturated(const Shard& shard);
 // Its thread is saturated, or it has heavy traffic and more than any shard of another target.
 bool is_shard_busy(const ClusterState& state, const Shard& shard);
+// Those whose link bulk IO may fill: it is a quarter of their traffic, and no other link carries much more.
+std::vector<const Target*> list_bulk_io_targets(const ClusterState& state);
 // It has heavy traffic, and more than any drive of another target.
 bool has_most_traffic(const ClusterState& state, const Drive& drive);
 // The same, or its traffic would also saturate the drive of another target that has the most.

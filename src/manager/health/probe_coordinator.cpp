@@ -13,15 +13,23 @@ Duration get_latency(const pb::ProbeResult* result) {
 
 }  // namespace
 
-void request_link_probe(Outbox& outbox, Shard& prober, const Shard& subject) {
+pb::ProbedShard& request_link_probe(Outbox& outbox, Shard& prober, const Shard& subject) {
   pb::ProbedShard& entry = *outbox.get_update(prober).mutable_probe_request()->add_shards();
   entry.set_target_name(subject.target->get_name());
   entry.set_address(subject.address);
+  return entry;
 }
 
-const pb::ProbeResult* find_probe_result(const Shard& prober, const std::string& subject) {
+void request_drive_probe(Outbox& outbox, const Drive& drive) {
+  outbox.get_update(*drive.shard).mutable_probe_request()->add_drive_uuids(drive.get_uuid());
+}
+
+const pb::ProbeResult* find_probe_result(const Shard& prober, const std::string& subject,
+                                         bool measures_rate) {
   const auto& results = prober.heartbeat.probe_results();
-  const auto result = std::ranges::find(results, subject, &pb::ProbeResult::subject);
+  const auto result = std::ranges::find_if(results, [&](const pb::ProbeResult& candidate) {
+    return candidate.subject() == subject && candidate.has_bytes_per_second() == measures_rate;
+  });
   return result == results.end() ? nullptr : &*result;
 }
 
@@ -67,7 +75,7 @@ void ProbeCoordinator::request_probes(const DriveList& suspects) {
   std::map<SessionId, Shard*> shards;
   for (const DriveList* drives : {&suspects, &probers}) {
     for (const Drive* drive : *drives) {
-      outbox_.get_update(*drive->shard).mutable_probe_request()->add_drive_uuids(drive->get_uuid());
+      request_drive_probe(outbox_, *drive);
       shards[drive->shard->id] = drive->shard;
     }
   }

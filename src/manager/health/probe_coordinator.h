@@ -11,9 +11,12 @@ namespace twinblock::manager {
 enum class ProbeVerdict : uint8_t { kHealthy, kInconclusive, kSlow, kUnanswered };
 
 // Only the request of a probe is large, so it tests the path from `prober` to `subject`.
-void request_link_probe(Outbox& outbox, Shard& prober, const Shard& subject);
+pb::ProbedShard& request_link_probe(Outbox& outbox, Shard& prober, const Shard& subject);
+// Precondition: the drive has a shard.
+void request_drive_probe(Outbox& outbox, const Drive& drive);
 // From the last heartbeat of `prober`, or null.
-const pb::ProbeResult* find_probe_result(const Shard& prober, const std::string& subject);
+const pb::ProbeResult* find_probe_result(const Shard& prober, const std::string& subject,
+                                         bool measures_rate = false);
 bool is_link_unanswered(const Shard& prober, const Shard& subject);
 
 class ProbeCoordinator {

@@ -29,6 +29,10 @@ constexpr int kMinProbedWindowCount = 2;
 constexpr uint64_t kUnconfirmedWindowMask = (1 << 7) - 1;
 // The first result of a probe arrives up to two windows after the first report.
 constexpr uint64_t kProbeStartWindowMask = (1 << 3) - 1;
+// The rates of a link are reported up to two seconds late.
+constexpr uint64_t kRateReportWindowMask = (1 << 5) - 1;
+// Of the last 8. Bytes and requests are sampled apart, so a change of small IO can look like bulk IO in two.
+constexpr int kMinBulkIoWindowCount = 3;
 constexpr int kOutlierFactor = 5;
 constexpr size_t kTargetsPerEviction = 50;
 constexpr size_t kTargetsPerProbation = 3;
@@ -132,7 +136,7 @@ std::optional<pb::EvictionCause> SlowDriveDetector::find_evidence(const Drive& d
   return std::nullopt;
 }
 
-std::optional<pb::EvictionCause> SlowDriveDetector::record_window(Drive& drive) const {
+std::optional<pb::EvictionCause> SlowDriveDetector::record_window(Drive& drive) {
   const TimePoint now = state_.get_time();
   DriveSlowness& slowness = drive.slowness;
   std::erase_if(slowness.report_times,
@@ -147,10 +151,25 @@ std::optional<pb::EvictionCause> SlowDriveDetector::record_window(Drive& drive) 
   const bool is_busy = cause && (is_shard_busy(state_, *drive.shard) ||
                                  (cause != pb::EVICTION_CAUSE_SLOW_SHARD && is_drive_busy(state_, drive)));
   slowness.busy_windows = slowness.busy_windows << 1 | (is_busy ? 1 : 0);
-  return is_busy ? std::nullopt : cause;
+  const bool is_link_busy = cause && (copy_pauses_.attribute_delay(*drive.target) ||
+                                      (cause != pb::EVICTION_CAUSE_SLOW_DRIVE && has_bulk_io(*drive.target)));
+  if (is_link_busy) slowness.busy_windows |= slowness.slow_windows & kRateReportWindowMask;
+  return is_busy || is_link_busy ? std::nullopt : cause;
+}
+
+void SlowDriveDetector::record_bulk_io() {
+  for (auto& [name, windows] : bulk_io_windows_) windows <<= 1;
+  for (const Target* target : list_bulk_io_targets(state_)) bulk_io_windows_[target->get_name()] |= 1;
+  std::erase_if(bulk_io_windows_, [](const auto& entry) { return entry.second == 0; });
+}
+
+bool SlowDriveDetector::has_bulk_io(const Target& target) const {
+  const auto entry = bulk_io_windows_.find(target.get_name());
+  return entry != bulk_io_windows_.end() && std::popcount(entry->second) >= kMinBulkIoWindowCount;
 }
 
 void SlowDriveDetector::close_window() {
+  record_bulk_io();
   std::vector<std::pair<Drive*, pb::EvictionCause>> slow_drives;
   for (auto& [uuid, drive] : state_.drives) {
     if (!drive.is_reachable() || state_.is_suspicious()) {
@@ -165,6 +184,7 @@ void SlowDriveDetector::close_window() {
     if (is_persistently_slow(*drive) && is_outlier(*drive, cause)) try_evict(*drive, cause);
   }
   check_commit_latencies();
+  copy_pauses_.close_window();
   const DriveList suspects = list_suspects();
   check_reachability(suspects);
   panel_.request_probes(suspects);
@@ -221,7 +241,8 @@ void SlowDriveDetector::check_commit_latencies() {
     Duration& duration = drive->slowness.slow_commit_duration;
     const bool is_slow = get_latency(drive) >= limit && !has_most_traffic(state_, *drive);
     duration = is_slow ? duration + kLatencyWindow : Duration();
-    if (duration >= kSlowCommitTime) try_evict(*drive, pb::EVICTION_CAUSE_SLOW_DRIVE);
+    if (duration >= kSlowCommitTime && !copy_pauses_.attribute_delay(*drive->target))
+      try_evict(*drive, pb::EVICTION_CAUSE_SLOW_DRIVE);
   }
 }
 

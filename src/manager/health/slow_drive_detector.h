@@ -2,6 +2,7 @@
 // safety (G6). See journal/decisions/slow-targets.md.
 #pragma once
 
+#include "manager/health/copy_pauses.h"
 #include "manager/health/failure_detector.h"
 #include "manager/health/probe_coordinator.h"
 
@@ -10,7 +11,11 @@ namespace twinblock::manager {
 class SlowDriveDetector {
  public:
   SlowDriveDetector(ClusterState& state, FailureDetector& detector, Outbox& outbox)
-      : state_(state), detector_(detector), outbox_(outbox), panel_(state, outbox) {}
+      : state_(state),
+        detector_(detector),
+        outbox_(outbox),
+        panel_(state, outbox),
+        copy_pauses_(state, outbox) {}
 
   void handle_report(const Node& node, const pb::NodeReport& report);
   // Call every kLatencyWindow.
@@ -21,7 +26,9 @@ class SlowDriveDetector {
   // Returns what shows that the drive was slow in this window.
   std::optional<pb::EvictionCause> find_evidence(const Drive& drive) const;
   // Updates its history, and returns that evidence unless its load explains it.
-  std::optional<pb::EvictionCause> record_window(Drive& drive) const;
+  std::optional<pb::EvictionCause> record_window(Drive& drive);
+  void record_bulk_io();
+  bool has_bulk_io(const Target& target) const;
   void check_reachability(const DriveList& suspects);
   void check_commit_latencies();
   void check_probation(Drive& drive);
@@ -32,6 +39,9 @@ class SlowDriveDetector {
   FailureDetector& detector_;
   Outbox& outbox_;
   ProbeCoordinator panel_;
+  CopyPauses copy_pauses_;
+  // By target name: the last windows in which list_bulk_io_targets() had it. The lowest bit is the latest.
+  std::map<std::string, uint8_t> bulk_io_windows_;
 };
 
 }  // namespace twinblock::manager

@@ -1,8 +1,11 @@
 #include "manager/placement/extent_builder.h"
 
 #include <limits>
+#include <numeric>
 
 #include "manager/placement/drive_ranking.h"
+#include "manager/placement/free_space.h"
+#include "manager/placement/source_balance.h"
 #include "manager/placement/stripe_positions.h"
 
 namespace twinblock::manager {
@@ -22,6 +25,23 @@ uint64_t divide_rounding_up(uint64_t dividend, uint64_t divisor) {
   return (dividend + divisor - 1) / divisor;
 }
 
+struct ExtentShape {
+  uint64_t column_count = 0;
+  uint64_t column_bytes = 0;
+};
+
+ExtentShape choose_shape(const ClusterState& state, const PoolCapacity& capacity,
+                         const pb::VolumeRecord& volume, uint64_t size_bytes) {
+  const uint64_t unit_count = divide_rounding_up(size_bytes, kStripeUnitBytes);
+  const uint64_t width = get_stripe_width(state, volume);
+  uint64_t column_count = std::max(divide_rounding_up(size_bytes, capacity.get_group_limit_bytes()), width);
+  // A multiple of the width gives each stripe position the same load. It also adds groups, and a large
+  // discard takes space in each, so it is not the default.
+  if (volume.stripe_width() != 0) column_count = divide_rounding_up(column_count, width) * width;
+  column_count = std::min(column_count, unit_count);
+  return {column_count, divide_rounding_up(unit_count, column_count) * kStripeUnitBytes};
+}
+
 bool accepts_volumes(const Group& group) {
   if (group.stored->is_missing || group.stored->move_source != nullptr ||
       std::ssize(group.allocations) != group.get_copy_count()) {
@@ -35,15 +55,15 @@ bool accepts_volumes(const Group& group) {
 // Places the columns of one extent, and takes them back unless commit() is called.
 class ExtentBuilder {
  public:
-  ExtentBuilder(ClusterState& state, const PoolCapacity& capacity, const pb::VolumeRecord& volume,
+  ExtentBuilder(ClusterState& state, const ExtentContext& context, const pb::VolumeRecord& volume,
                 uint64_t column_bytes)
       : state_(state),
         volume_(volume),
-        group_limit_bytes_(capacity.get_group_limit_bytes()),
+        group_limit_bytes_(context.capacity.get_group_limit_bytes()),
         column_bytes_(column_bytes),
         copy_count_(volume.copy_count()),
-        filter_(capacity.make_column_filter(column_bytes, copy_count_)),
-        ranking_(state, volume.affinity()),
+        filter_(context.capacity.make_column_filter(column_bytes, copy_count_)),
+        ranking_(state, volume.affinity(), &context),
         last_group_id_(state.cluster->last_group_id()),
         positions_(get_stripe_width(state, volume)) {
     for (const pb::VolumeExtent& extent : volume.extents()) {
@@ -58,21 +78,19 @@ class ExtentBuilder {
 
   ~ExtentBuilder() {
     for (Group* group : columns_) {
-      state_.add_provisioned_bytes(*group, -static_cast<int64_t>(column_bytes_));
+      charge_group(*group, -static_cast<int64_t>(column_bytes_));
       if (is_new(*group)) state_.discard_new_group(*group);
     }
   }
 
   bool add_column(bool keeps_width) {
-    Position& position = positions_[columns_.size() % positions_.size()];
+    const Position& position = get_next_position();
     Group* group = keeps_width && can_continue(position) ? choose_group_on(position.drives) : nullptr;
-    if (group == nullptr) group = choose_group();
-    if (group == nullptr) return false;
-    state_.add_provisioned_bytes(*group, static_cast<int64_t>(column_bytes_));
-    columns_.push_back(group);
-    used_groups_.insert(group->get_id());
-    if (position.add_column(*group, column_bytes_)) add_used_drives(position);
-    return true;
+    return add_column_to(group == nullptr ? choose_group() : group);
+  }
+
+  bool add_column_on(const DriveList& drives) {
+    return accepts_drives(drives) && add_column_to(choose_group_on(drives));
   }
 
   pb::VolumeExtent commit() {
@@ -102,6 +120,23 @@ class ExtentBuilder {
     }
   };
 
+  Position& get_next_position() { return positions_[columns_.size() % positions_.size()]; }
+
+  bool add_column_to(Group* group) {
+    if (group == nullptr) return false;
+    Position& position = get_next_position();
+    charge_group(*group, static_cast<int64_t>(column_bytes_));
+    columns_.push_back(group);
+    used_groups_.insert(group->get_id());
+    if (position.add_column(*group, column_bytes_)) add_used_drives(position);
+    return true;
+  }
+
+  void charge_group(Group& group, int64_t size_bytes) {
+    state_.add_provisioned_bytes(group, size_bytes);
+    charge_lagging_drives(state_, group, size_bytes);
+  }
+
   void add_used_drives(const Position& position) {
     for (const Drive* drive : position.drives) {
       ranking_.add_used_drive(*drive, 1);
@@ -111,10 +146,15 @@ class ExtentBuilder {
 
   bool can_continue(const Position& position) const {
     if (volume_.stripe_width() == 0 &&
-        position.size_bytes + column_bytes_ > kMaxDefaultPositionGroupCount * group_limit_bytes_)
+        (position.size_bytes + column_bytes_ > kMaxDefaultPositionGroupCount * group_limit_bytes_ ||
+         get_source_penalty(state_, position.drives, column_bytes_, Pairing::kExisting) > 0))
       return false;
+    return accepts_drives(position.drives);
+  }
+
+  bool accepts_drives(const DriveList& drives) const {
     DestinationFilter filter = filter_;
-    for (Drive* drive : position.drives) {
+    for (Drive* drive : drives) {
       if (!filter.accepts_drive(*drive, state_.get_time())) return false;
       filter.members.push_back(drive);
     }
@@ -161,7 +201,8 @@ class ExtentBuilder {
     double score = std::numeric_limits<double>::lowest();
     for (const Group::DriveAllocation& allocation : group.allocations)
       score = std::max(score, get_score(*allocation.drive));
-    return score + ranking_.get_affinity_penalty(group);
+    return score + ranking_.get_affinity_penalty(group) +
+           get_source_penalty(state_, list_allocated_drives(group), column_bytes_, Pairing::kExisting);
   }
 
   std::pair<Group*, double> choose_existing_group(const DriveList& drives) const {
@@ -174,13 +215,21 @@ class ExtentBuilder {
                                [](const auto& allocation) { return allocation.drive->load_key.has_value(); }))
         continue;
       const double score = get_score(*group);
-      const double rank = score + std::max(get_physical_share(*group, first) - kGroupScore, 0.0);
+      const double rank = score + std::max(get_physical_share(*group, first) - kGroupScore, 0.0) -
+                          get_fit_bonus(*group, first);
       // The last condition costs a dozen cache misses, so only a group that would win gets to it.
       if ((best.first != nullptr && rank >= best_rank) || !can_hold_column(*group)) continue;
       best = {group, score};
       best_rank = rank;
     }
     return best;
+  }
+
+  // Filling the fullest group first keeps the others free for large columns.
+  double get_fit_bonus(const Group& group, const Drive& drive) const {
+    if (!balances_sources(drive)) return 0;
+    return kGroupScore / 2 * static_cast<double>(group.provisioned_bytes) /
+           static_cast<double>(group_limit_bytes_);
   }
 
   // The fraction of `drive` that the group can fill with one more column. It exceeds kGroupScore only with
@@ -226,7 +275,7 @@ class ExtentBuilder {
     for (DriveRanking ranking = ranking_; filter.members.size() < copy_count_;) {
       ranking.add_affinity_target(*filter.members.back());
       Drive* drive = ranking.choose_drive(filter, [&](const Drive& candidate) {
-        return kGroupScore * shared_counts[candidate.target] + (filter.shares_rack(candidate) ? 1 : 0);
+        return kGroupScore * shared_counts[candidate.target] + filter.get_rack_penalty(candidate);
       });
       if (drive == nullptr) return {};
       filter.members.push_back(drive);
@@ -234,9 +283,22 @@ class ExtentBuilder {
     return filter.members;
   }
 
+  // Whether the drive can share the column with some mirror of its target without a source penalty.
+  bool has_source_room(const Drive& drive) const {
+    return !balances_sources(drive) ||
+           drive.mirrored_bytes.size() < drive.target->shared_group_counts.size() ||
+           std::ranges::any_of(
+               drive.mirrored_bytes,
+               [&](const auto& entry) {
+                 return get_source_penalty(state_, drive, *entry.first, column_bytes_, Pairing::kExisting) ==
+                        0;
+               });
+  }
+
   // An existing group wins unless a new one would be much better balanced.
   Group* choose_group() {
-    Drive* const best_drive = ranking_.choose_drive(filter_, [](const Drive& /*drive*/) { return 0.0; });
+    Drive* const best_drive = ranking_.choose_drive(
+        filter_, [&](const Drive& drive) { return has_source_room(drive) ? 0 : kGroupScore; });
     if (best_drive == nullptr) return nullptr;
     Drive& first = *best_drive;
     constexpr double kTolerance = 2 * kGroupScore;
@@ -244,7 +306,11 @@ class ExtentBuilder {
     const bool can_reuse = existing_group != nullptr && should_reuse(*existing_group, first);
     if (can_reuse && existing_score <= get_score(first) + kTolerance) return existing_group;
     const DriveList members = choose_members(first);
-    if (members.empty() || (can_reuse && existing_score <= get_score(*members.back()) + kTolerance)) {
+    if (members.empty() ||
+        (can_reuse &&
+         existing_score <= get_score(*members.back()) +
+                               get_source_penalty(state_, members, column_bytes_, Pairing::kNew) +
+                               kTolerance)) {
       return existing_group;
     }
     if (Group* group = choose_surplus_group()) return group;
@@ -285,24 +351,43 @@ class ExtentBuilder {
 }  // namespace
 
 std::optional<pb::VolumeExtent> build_extent(ClusterState& state, const PoolCapacity& capacity,
-                                             const pb::VolumeRecord& volume, uint64_t size_bytes) {
-  const uint64_t unit_count = divide_rounding_up(size_bytes, kStripeUnitBytes);
-  const uint64_t width = get_stripe_width(state, volume);
-  uint64_t column_count = std::max(divide_rounding_up(size_bytes, capacity.get_group_limit_bytes()), width);
-  // A multiple of the width gives each stripe position the same load. It also adds groups, and a large
-  // discard takes space in each, so it is not the default.
-  if (volume.stripe_width() != 0) column_count = divide_rounding_up(column_count, width) * width;
-  column_count = std::min(column_count, unit_count);
+                                             PoolMedians& medians, const pb::VolumeRecord& volume,
+                                             uint64_t size_bytes) {
+  const auto [column_count, column_bytes] = choose_shape(state, capacity, volume, size_bytes);
   if (column_count > kMaxColumnCount) return std::nullopt;
+  medians.prepare_extent(column_bytes, column_count * volume.copy_count());
+  const ExtentContext context{
+      capacity, medians.get_used_fraction(),
+      std::min<uint64_t>(get_stripe_width(state, volume), column_count) * volume.copy_count()};
   // The columns of a stripe position can leave the last free space on too few targets.
   for (const bool keeps_width : {true, false}) {
-    ExtentBuilder builder(state, capacity, volume,
-                          divide_rounding_up(unit_count, column_count) * kStripeUnitBytes);
+    ExtentBuilder builder(state, context, volume, column_bytes);
     uint64_t placed_count = 0;
     while (placed_count < column_count && builder.add_column(keeps_width)) ++placed_count;
     if (placed_count == column_count) return builder.commit();
   }
-  return std::nullopt;
+  // So can the preferences of the ranking.
+  FreeSpace space(state, capacity, volume.copy_count());
+  if (!space.can_hold(column_count, column_bytes)) return std::nullopt;
+  ExtentBuilder builder(state, context, volume, column_bytes);
+  for (uint64_t index = 0; index < column_count; ++index) {
+    if (!builder.add_column_on(space.take_drives(column_bytes))) return std::nullopt;
+  }
+  return builder.commit();
+}
+
+uint64_t find_largest_extent_bytes(const ClusterState& state, const PoolCapacity& capacity,
+                                   const pb::VolumeRecord& volume, uint64_t max_bytes) {
+  constexpr int kStepShift = 20;
+  const FreeSpace space(state, capacity, volume.copy_count());
+  uint64_t accepted_mib = 0;
+  for (uint64_t refused_mib = (max_bytes >> kStepShift) + 1; refused_mib - accepted_mib > 1;) {
+    const uint64_t size_mib = std::midpoint(accepted_mib, refused_mib);
+    const auto [column_count, column_bytes] = choose_shape(state, capacity, volume, size_mib << kStepShift);
+    (column_count <= kMaxColumnCount && space.can_hold(column_count, column_bytes) ? accepted_mib
+                                                                                   : refused_mib) = size_mib;
+  }
+  return accepted_mib << kStepShift;
 }
 
 }  // namespace twinblock::manager

@@ -14,25 +14,12 @@ double get_target_bytes(const ClusterState& state, const Target& target) {
   return size_bytes;
 }
 
-// The largest volume that fits in the surplus of `filter`, with at most one copy in each target or rack.
-double compute_max_volume_bytes(const ClusterState& state, const DestinationFilter& filter,
-                                uint32_t copy_count) {
-  std::map<std::pair<std::string_view, std::string_view>, double> free_bytes;  // By rack, or else by target.
-  for (const auto& [key, drive] : state.placeable_drives) {
-    if (!filter.accepts_drive(*drive, state.get_time())) continue;
-    const std::string& rack = drive->target->stored->rack();
-    double& sum = filter.needs_distinct_rack && !rack.empty() ? free_bytes[{rack, ""}]
-                                                              : free_bytes[{"", drive->target->get_name()}];
-    sum += filter.get_provisionable_surplus(*drive);
-  }
-  std::vector<double> sizes(copy_count);
-  for (const auto& [name, size_bytes] : free_bytes) sizes.push_back(size_bytes);
-  std::ranges::sort(sizes, std::greater());
-  double max_bytes = std::numeric_limits<double>::infinity();
-  for (uint32_t index = 0; index < copy_count; ++index)
-    max_bytes =
-        std::min(max_bytes, std::accumulate(sizes.begin() + index, sizes.end(), 0.0) / (copy_count - index));
-  return max_bytes;
+// Their space needs mirrors, which only a rebalance can free.
+bool has_emptier_drives(const ClusterState& state) {
+  constexpr double kMinLoadDifference = 0.25;
+  return !state.placeable_drives.empty() &&
+         state.placeable_drives.rbegin()->first.first - state.placeable_drives.begin()->first.first >
+             kMinLoadDifference;
 }
 
 }  // namespace
@@ -49,8 +36,10 @@ PoolCapacity::PoolCapacity(const ClusterState& state) : state_(state), version_(
     if (size_bytes == 0) continue;
     target_sizes_.push_back(size_bytes);
     total_bytes_ += size_bytes;
+    if (target.is_rack_unknown) continue;
     if (target.stored->rack().empty() || racks.insert(target.stored->rack()).second) ++rack_count_;
   }
+  rack_count_ = std::max<size_t>(rack_count_, 1);
   std::ranges::sort(target_sizes_, std::greater());
   std::vector<uint64_t> drive_sizes;
   drive_sizes.reserve(state.placeable_drives.size());
@@ -62,8 +51,18 @@ PoolCapacity::PoolCapacity(const ClusterState& state) : state_(state), version_(
   group_limit_bytes_ = std::max<uint64_t>(*median / kGroupsPerDrive / kStripeUnitBytes, 1) * kStripeUnitBytes;
 }
 
+PoolCapacity PoolCapacity::ignore_racks() const {
+  PoolCapacity capacity = *this;
+  capacity.rack_count_ = 1;
+  return capacity;
+}
+
 double PoolCapacity::get_capacity_fraction(const Target& target) const {
   return get_target_bytes(state_, target) / total_bytes_;
+}
+
+double PoolCapacity::get_capacity_fraction(const Drive& drive) const {
+  return static_cast<double>(get_provisionable_bytes(state_, drive)) / total_bytes_;
 }
 
 // If every drive keeps a target's fraction of the pool free, the others can absorb that target. One more
@@ -79,7 +78,7 @@ DestinationFilter PoolCapacity::make_column_filter(uint64_t column_bytes, uint32
   const double excess_bytes =
       std::accumulate(target_sizes_.begin(), target_sizes_.begin() + copy_count, 0.0) -
       copy_count * reserve_bytes;
-  filter.provisioned_bytes += group_limit_bytes_;
+  filter.reserved_bytes = group_limit_bytes_;
   filter.max_provisioned_fraction *= 1 - reserve_bytes / (total_bytes_ - excess_bytes);
   return filter;
 }
@@ -104,22 +103,15 @@ double PoolCapacity::get_replica_surplus_bytes(uint32_t copy_count) const {
   return std::clamp(surplus_bytes, 0.0, get_pool_surplus_bytes(copy_count) * copy_count);
 }
 
-Status PoolCapacity::make_no_space_error(uint64_t size_bytes, uint32_t copy_count) const {
-  DestinationFilter filter = make_column_filter(0, copy_count);
-  const double rack_limit_bytes = compute_max_volume_bytes(state_, filter, copy_count);
-  filter.needs_distinct_rack = false;
-  // Whole columns can fail to fit although the sum of the free bytes suffices.
-  const double limit_bytes =
-      std::min({compute_max_volume_bytes(state_, filter, copy_count), get_pool_surplus_bytes(copy_count),
-                static_cast<double>(size_bytes - 1)});
-  return make_error(
-      ErrorCode::kNoSpace,
-      "no space for {} MiB with {} copies: at most {} MiB can be provisioned after the rebuild "
-      "reserve{}; add drives, delete volumes or raise the overcommit ratio (now {})",
-      ((size_bytes - 1) >> 20) + 1, copy_count,
-      static_cast<uint64_t>(std::min(limit_bytes, rack_limit_bytes)) >> 20,
-      rack_limit_bytes + kStripeUnitBytes < limit_bytes ? ", because each copy needs another rack" : "",
-      state_.options.overcommit_ratio);
+Status PoolCapacity::make_no_space_error(uint64_t size_bytes, uint32_t copy_count, uint64_t limit_bytes,
+                                         bool is_limited_by_racks) const {
+  return make_error(ErrorCode::kNoSpace,
+                    "no space for {} MiB with {} copies: at most {} MiB can be provisioned after the rebuild "
+                    "reserve{}; {}add drives, delete volumes or raise the overcommit ratio (now {})",
+                    ((size_bytes - 1) >> 20) + 1, copy_count, limit_bytes >> 20,
+                    is_limited_by_racks ? ", because each copy needs another rack" : "",
+                    has_emptier_drives(state_) ? "run `twinblock cluster rebalance`, " : "",
+                    state_.options.overcommit_ratio);
 }
 
 }  // namespace twinblock::manager

@@ -19,7 +19,10 @@ class PoolCapacity {
   bool has_enough_racks(uint32_t copy_count) const { return rack_count_ >= copy_count; }
   // The number of racks that a group with `copy_count` copies can use.
   size_t get_max_rack_count(uint32_t copy_count) const { return std::min<size_t>(rack_count_, copy_count); }
+  // The same pool, with copies that need only distinct targets.
+  PoolCapacity ignore_racks() const;
   double get_capacity_fraction(const Target& target) const;
+  double get_capacity_fraction(const Drive& drive) const;
 
   // Accepts the drives that can take a new column and keep their share of the rebuild reserve.
   DestinationFilter make_column_filter(uint64_t column_bytes, uint32_t copy_count) const;
@@ -28,7 +31,8 @@ class PoolCapacity {
   double get_pool_surplus_bytes(uint32_t copy_count) const;
   // The sum of the replica bytes that can be added outside the rebuild reserve for `copy_count` copies.
   double get_replica_surplus_bytes(uint32_t copy_count) const;
-  Status make_no_space_error(uint64_t size_bytes, uint32_t copy_count) const;
+  Status make_no_space_error(uint64_t size_bytes, uint32_t copy_count, uint64_t limit_bytes,
+                             bool is_limited_by_racks) const;
 
  private:
   // Without a spare target there is nowhere to rebuild.

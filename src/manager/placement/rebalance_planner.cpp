@@ -1,26 +1,20 @@
 #include "manager/placement/rebalance_planner.h"
 
-#include <cmath>
-
 #include "base/quoted_text.h"
 #include "manager/groups/local_move.h"
 #include "manager/groups/unreadable_blocks.h"
 #include "manager/placement/stripe_positions.h"
+#include "manager/placement/volume_spread.h"
 
 namespace twinblock::manager {
 namespace {
 
 // A group of many volumes nearly always has one that exceeds its share of any target.
 constexpr double kMaxConcentratedFraction = 0.1;
+// For the same reason, a move only to spread volumes must relieve this fraction of them.
+constexpr double kMinRelievedFraction = 0.25;
 // A move needs a difference in load of this many times its own size.
 constexpr double kMinDifferenceFactor = 1.5;
-
-double count_groups_on(const Volume& volume, const Target& target) {
-  return static_cast<double>(std::ranges::count_if(volume.groups, [&](const Group* group) {
-    return std::ranges::any_of(group->allocations,
-                               [&](const auto& allocation) { return allocation.drive->target == &target; });
-  }));
-}
 
 // A larger position may have been split for lack of space.
 std::vector<Group*> list_unitable_peers(ClusterState& state, const Group& group,
@@ -96,23 +90,46 @@ DestinationFilter RebalancePlanner::make_move_filter(const Group& group, const D
 
 std::optional<double> RebalancePlanner::compute_move_cost(const Group& group, const Drive& source,
                                                           const Drive& destination) const {
-  if (source.target == destination.target) return 0;
-  const double capacity_fraction = placement_.get_capacity().get_capacity_fraction(*destination.target);
-  const std::vector<const Volume*> volumes = sample_volumes(group);
-  const double weight = 1 / static_cast<double>(volumes.size());
-  double concentrated_fraction = 0;
-  double cost = 0;
-  for (const Volume* volume : volumes) {
-    if (volume->groups.size() > kMaxSpreadGroupCount) continue;
-    const auto group_count = static_cast<double>(volume->groups.size());
-    const double share = std::ceil(group_count * group.get_copy_count() * capacity_fraction);
-    const double destination_count = count_groups_on(*volume, *destination.target);
-    const double source_count = count_groups_on(*volume, *source.target);
-    if (destination_count > share && destination_count >= source_count) concentrated_fraction += weight;
-    cost += weight * (destination_count + 1 - source_count) / group_count;
+  const SpreadChange change = evaluate_move(state_, placement_.get_capacity(), group, source, destination);
+  if (change.concentrated_fraction > kMaxConcentratedFraction) return std::nullopt;
+  return change.cost + change.concentrated_fraction / kMaxConcentratedFraction -
+         std::clamp(change.relieved_fraction, -1.0, 0.0);
+}
+
+std::vector<ReplicaLocation> RebalancePlanner::list_concentrated_replicas() const {
+  std::vector<ReplicaLocation> replicas;
+  for (const auto& [key, drive] : state_.placeable_drives) {
+    for (const Group* group : list_movable_groups(*drive)) {
+      if (get_excess_fraction(state_, placement_.get_capacity(), *group, *drive) >= kMinRelievedFraction)
+        replicas.push_back({group->get_id(), drive->get_uuid()});
+    }
   }
-  if (concentrated_fraction > kMaxConcentratedFraction) return std::nullopt;
-  return cost + concentrated_fraction / kMaxConcentratedFraction;
+  return replicas;
+}
+
+std::optional<BalanceMove> RebalancePlanner::choose_spreading_move(Group& group, const Drive& source) const {
+  const PoolCapacity& capacity = placement_.get_capacity();
+  if (!group.has_data() || !source.load_key || !is_allocated_on(group, source) ||
+      get_excess_fraction(state_, capacity, group, source) < kMinRelievedFraction)
+    return std::nullopt;
+  BalanceMove move{.groups = list_inseparable_groups(state_, group)};
+  if (!std::ranges::all_of(move.groups,
+                           [&](const Group* member) { return can_start_move(state_, *member, source); }) ||
+      would_split_position(state_, capacity, move.groups, source))
+    return std::nullopt;
+  DestinationFilter filter = make_move_filter(group, source);
+  add_further_groups(move, filter);
+  filter.max_used_fraction = std::max(fill_threshold_, kMinFillThreshold);
+  filter.max_provisioned_fraction =
+      capacity.make_column_filter(0, group.get_active().copy_count()).max_provisioned_fraction;
+  filter.condition = [&](const Drive& drive) {
+    return evaluate_move(state_, capacity, group, source, drive).relieved_fraction >= kMinRelievedFraction;
+  };
+  move.destination = placement_.choose_copy_destination(group, filter);
+  if (move.destination == nullptr || !accepts_all_groups(move, source) ||
+      placement_.is_outside_affinity(group, *move.destination))
+    return std::nullopt;
+  return move;
 }
 
 std::optional<BalanceMove> RebalancePlanner::choose_reuniting_move(Group& group, const Drive& source) const {
@@ -195,6 +212,26 @@ std::optional<BalanceMove> RebalancePlanner::choose_move(const Drive& source) co
 }
 
 std::string RebalancePlanner::find_obstacle() const {
+  const std::string obstacle = find_full_drives();
+  return obstacle.empty() ? find_empty_drive() : obstacle;
+}
+
+// Without overcommit, a full drive has the space for every block of its groups.
+std::string RebalancePlanner::find_full_drives() const {
+  DriveList drives;
+  for (const auto& [key, drive] : state_.placeable_drives) {
+    if (drive->report.is_file_system_full() || (drive->provisioned_bytes > drive->stored->capacity_bytes() &&
+                                                get_projected_fraction(*drive) >= kFullFraction))
+      drives.push_back(drive);
+  }
+  if (drives.empty()) return {};
+  return fmt::format(
+      "{} drives, such as {} of {}, stay over 95% full or on a full file system, so writes can fail with no "
+      "space; no other drive has room for their replicas, so add drives, or discard or delete data",
+      drives.size(), quote_text(drives.back()->stored->path()), drives.back()->target->get_name());
+}
+
+std::string RebalancePlanner::find_empty_drive() const {
   const auto target_count = static_cast<int>(placement_.get_capacity().get_target_count());
   for (const auto& [key, source] : state_.placeable_drives) {
     for (const auto& [uuid, destination] : source->target->drives) {

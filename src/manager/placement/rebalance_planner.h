@@ -16,6 +16,11 @@ struct BalanceMove {
   Drive* destination = nullptr;
 };
 
+struct ReplicaLocation {
+  GroupId group_id{};
+  std::string drive_uuid;
+};
+
 // The groups with data on `source`. Largest first, because small groups fit in the space that remains.
 std::vector<Group*> list_movable_groups(const Drive& source);
 bool can_start_move(const ClusterState& state, const Group& group, const Drive& source);
@@ -34,10 +39,17 @@ class RebalancePlanner {
   // the number of shared racks, else the drives of a stripe position, else the sum of the squared loads, so a
   // rebalance ends.
   std::optional<BalanceMove> choose_move(const Drive& source) const;
-  // Describes an imbalance that no move can correct. Empty if there is none.
+  // The replicas many of whose volumes have more than their share on that drive or target. It visits all.
+  std::vector<ReplicaLocation> list_concentrated_replicas() const;
+  // A move of such a replica that spreads its volumes. It can unbalance the drives, which choose_move()
+  // corrects.
+  std::optional<BalanceMove> choose_spreading_move(Group& group, const Drive& source) const;
+  // Describes an imbalance or a lack of space that no move can correct. Empty if there is none.
   std::string find_obstacle() const;
 
  private:
+  std::string find_full_drives() const;
+  std::string find_empty_drive() const;
   double get_load(const Drive& drive, uint64_t size_bytes) const;
   bool improves_balance(const Drive& source, const Drive& destination, uint64_t size_bytes) const;
   DestinationFilter make_move_filter(const Group& group, const Drive& source) const;

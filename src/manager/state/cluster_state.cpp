@@ -139,6 +139,7 @@ void ClusterState::remove_target(Target& target) {
   TWINBLOCK_CHECK(target.drives.empty() && target.shards.empty());
   edit_target(target);
   targets.erase(std::string(target.get_name()));
+  update_unknown_racks();
 }
 
 Drive& ClusterState::add_drive(const std::string& uuid, Target& target) {

@@ -188,6 +188,28 @@ void set_obstacle(pb::RebuildStatus& rebuild, pb::RebuildState state, const std:
   rebuild.clear_remaining_seconds();
 }
 
+bool has_mirror_in_same_rack(const Group& group, const Drive& drive) {
+  return std::ranges::any_of(group.allocations, [&](const Group::DriveAllocation& allocation) {
+    return allocation.drive != &drive && is_in_same_rack(*allocation.drive, drive);
+  });
+}
+
+void add_unknown_racks(const ClusterState& state, ProblemList& problems) {
+  ProblemScope scope;
+  for (const auto& [name, target] : state.targets) {
+    if (!target.is_rack_unknown) continue;
+    scope.targets.insert(name);
+    std::ranges::copy(make_target_scope(target).groups, std::back_inserter(scope.groups));
+  }
+  if (scope.targets.empty()) return;
+  problems.add_problem(
+      pb::PROBLEM_CAUSE_RACK_UNKNOWN,
+      fmt::format(
+          "other targets have a rack label, so a copy on {} without one may share a rack with its mirror",
+          format_names("target", scope.targets)),
+      "set `rack` in the configuration of each, restart it, and run `twinblock cluster rebalance`", scope);
+}
+
 }  // namespace
 
 void add_groups(const ClusterState& state, const RebuildProgress& progress, pb::ClusterStatus& status,
@@ -236,12 +258,13 @@ void add_groups(const ClusterState& state, const RebuildProgress& progress, pb::
 }
 
 void RackCheck::add_problems(ProblemList& problems) {
+  add_unknown_racks(state_, problems);
   const std::pair versions(state_.activated_epoch_count, state_.capacity_version);
   if (std::exchange(checked_versions_, versions) != versions) {
     group_ids_.clear();
     for (const auto& [id, group] : state_.groups) {
       for (const Group::DriveAllocation& allocation : group.allocations) {
-        if (!shares_rack_with_mirror(group, *allocation.drive)) continue;
+        if (!has_mirror_in_same_rack(group, *allocation.drive)) continue;
         group_ids_.push_back(id);
         break;
       }
@@ -255,7 +278,7 @@ void RackCheck::add_problems(ProblemList& problems) {
     scope.groups.push_back(&entry->second);
     copy_count = std::max<size_t>(copy_count, entry->second.get_copy_count());
     for (const Group::DriveAllocation& allocation : entry->second.allocations) {
-      if (shares_rack_with_mirror(entry->second, *allocation.drive))
+      if (has_mirror_in_same_rack(entry->second, *allocation.drive))
         scope.targets.insert(allocation.drive->target->get_name());
     }
   }
@@ -263,10 +286,8 @@ void RackCheck::add_problems(ProblemList& problems) {
   NameSet shared_racks;
   for (const std::string& name : scope.targets) shared_racks.insert(state_.targets.at(name).stored->rack());
   NameSet usable_racks;
-  for (const auto& [key, drive] : state_.placeable_drives) {
-    const std::string& rack = drive->target->stored->rack();
-    usable_racks.insert(rack.empty() ? "/" + drive->target->get_name() : rack);
-  }
+  for (const auto& [key, drive] : state_.placeable_drives) usable_racks.insert(drive->target->stored->rack());
+  usable_racks.erase("");
   problems.add_problem(
       pb::PROBLEM_CAUSE_SHARED_RACK,
       fmt::format("{} groups have several copies in one rack: {}", scope.groups.size(),

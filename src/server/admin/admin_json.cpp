@@ -126,6 +126,11 @@ Json convert_reply_to_json(const pb::AdminRequest& request, const pb::AdminReply
     for (const char* key : {"lost_ranges", "accepted_ranges", "unlisted_volume_names"})
       result[key] = std::move(fields[key]);
   }
+  if (request.change_target().action() == pb::TARGET_ACTION_TEST) {
+    result["is_passed"] =
+        std::ranges::all_of(reply.target_checks(), &std::string::empty, &pb::TargetCheck::failure);
+    result["target_checks"] = std::move(convert_to_json(reply)["target_checks"]);
+  }
   if (!reply.message().empty()) result["message"] = reply.message();
   return result;
 }

@@ -49,6 +49,9 @@ class SchemaBuilder {
         make_object({{"nodes", reply["nodes"]}, {"total_count", reply["total_count"]}});
     schemas_["Top"] = make_object({{"rows", reply["rows"]}});
     schemas_["SlowRequests"] = make_object({{"slow_requests", reply["slow_requests"]}});
+    schemas_["TargetTest"] = make_object({{"is_passed", {{"type", "boolean"}}},
+                                          {"target_checks", reply["target_checks"]},
+                                          {"message", reply["message"]}});
     schemas_["Message"] = make_object({{"message", reply["message"]}});
     schemas_["Error"] = make_object({{"error", reply["message"]}, {"message", reply["message"]}});
     schemas_.erase("VolumeState");

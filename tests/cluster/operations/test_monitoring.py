@@ -100,6 +100,7 @@ def test_every_operation_matches_the_openapi_document(cluster):
     call_operation("post", "/v1/volumes/{name}/fence", "data", {"node_name": "node-1"})
     call_operation("post", "/v1/nodes/{name}/fence", "node-1", {})
 
+    assert len(call_operation("post", "/v1/targets/{name}/test", "target-1", {})["target_checks"]) == 3
     for action, expected_states in [
         ("prepare-stop", ["stopping"]),
         ("resume", ["up"]),

@@ -1,6 +1,4 @@
 // New targets: the rebuild reserve, and the rebalance.
-#include <gtest/gtest-spi.h>
-
 #include "unit/manager/layout_fixture.h"
 
 namespace twinblock::manager {
@@ -22,10 +20,7 @@ TEST_F(PoolGrowthTest, NewTargetGetsItsShareOfEachVolume) {
   EXPECT_NEAR(get_provisioned_fraction(targets.back()), 5.0 / 18, 0.05);
 }
 
-using KnownIssueOfEmptyTargets = PoolGrowthTest;
-
-// Its replicas then get all writes of the new volumes, which time out once they saturate it.
-TEST_F(KnownIssueOfEmptyTargets, NewVolumesSpreadOverThePool) {
+TEST_F(PoolGrowthTest, NewVolumesSpreadOverThePool) {
   drive_bytes = kGiB;
   options.groups_per_volume = 8;
   start_pool(16, 2);
@@ -33,7 +28,7 @@ TEST_F(KnownIssueOfEmptyTargets, NewVolumesSpreadOverThePool) {
   add_targets(1, 2);
   const int group_count = get_layout(create_volumes(20, kMiB)).target_group_counts["target-17"];
   ASSERT_GT(group_count, 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(group_count, 20 * 3), "group_count");
+  EXPECT_LE(group_count, 2 * 20 * 16 / 17);
 }
 
 TEST_F(PoolGrowthTest, LargerTargetAddsSpaceAndCanBeRebuilt) {

@@ -51,6 +51,7 @@ class StubTarget final : private ManagerConnection::Handler {
   void register_again() { on_leader_connected(); }
   void send_heartbeat(pb::ShardHeartbeat heartbeat = {});
   size_t count_replicas() const;
+  bool is_copy_paused() const { return environment.get_time() < copies_paused_until_; }
 
   Environment& environment;
   std::string name;
@@ -82,6 +83,10 @@ class StubTarget final : private ManagerConnection::Handler {
   std::set<uint64_t> active_attachments;            // Reported as just used.
   std::vector<std::string> unreachable_targets;
   std::function<bool(const std::string& target_name)> can_reach;  // Without it, probes have no result.
+  bool answers_drive_probes = false;                              // Together with can_reach.
+  bool has_bulk_traffic = false;         // Otherwise it counts a 4 KiB write for each 8 KiB of traffic.
+  uint64_t copied_bytes_per_second = 0;  // Unless its copies are paused.
+  bool can_pause_copies = true;          // Release 1.3.0 cannot.
   uint32_t busy_percent = 0;
   bool has_handshake_backlog = false;
   std::vector<pb::UnreadableBlocks> unreadable_blocks;
@@ -112,6 +117,10 @@ class StubTarget final : private ManagerConnection::Handler {
   std::set<uint64_t> deleted_volume_ids_;
   std::vector<pb::TargetUpdate> held_updates_;
   pb::ProbeRequest probe_request_;
+  TimePoint copies_paused_until_;
+  TimePoint last_heartbeat_time_;
+  uint64_t write_count_ = 0;
+  uint64_t copied_bytes_ = 0;
   Callback crash_callback_{[this] { crash(); }};
   std::unique_ptr<ManagerConnection> connection_;
   TaskScope tasks_;
