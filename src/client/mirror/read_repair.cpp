@@ -45,7 +45,7 @@ int choose_primary(const EpochContext& context, const BlockRange& range) {
   return primary;
 }
 
-ReplicaMask combine_masks(const ResolvedParts& parts, ReplicaMask ResolvedPart::*member) {
+ReplicaMask combine_masks(const ResolvedParts& parts, ReplicaMask ResolvedPart::* member) {
   ReplicaMask mask = 0;
   for (const ResolvedPart& part : parts) mask |= part.*member;
   return mask;
