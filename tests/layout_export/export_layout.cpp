@@ -45,6 +45,7 @@ class LayoutExporter : public LayoutFixture {
     TWINBLOCK_RETURN_IF_ERROR(grow_volume_list(shape_.volume_count));
     const std::string initial_layout = format_layout();
     std::vector<std::string> rebuilds;
+    rebuilds.reserve(kFailureCount);
     for (size_t index = 0; index < kFailureCount; ++index)
       rebuilds.push_back(format_rebuild(targets[index * targets.size() / kFailureCount]));
     grow_pool(shape_.target_count + (shape_.target_count + 9) / 10);

@@ -54,7 +54,9 @@ void add_mirrored_bytes(const Group& group, int64_t size_bytes) {
     for (const Group::DriveAllocation& mirror : group.allocations) {
       if (mirror.drive->target == allocation.drive->target) continue;
       auto& sizes = allocation.drive->mirrored_bytes;
-      if ((sizes[mirror.drive->target] += size_bytes) == 0) sizes.erase(mirror.drive->target);
+      const auto entry = sizes.try_emplace(mirror.drive->target).first;
+      entry->second += size_bytes;
+      if (entry->second == 0) sizes.erase(entry);
     }
   }
 }

@@ -14,11 +14,11 @@ class TargetChecksTest : public ManagerFixture {
   }
   // Such as "drive: the probes get no answer".
   std::vector<std::string> list_failures() {
-    const Result<pb::AdminReply> reply = change_target("target-1", "TEST");
-    EXPECT_OK(reply.get_status());
-    EXPECT_EQ(reply->target_checks_size(), 3);
+    const pb::AdminReply reply =
+        expect_admin("change_target { target_name: 'target-1' action: TARGET_ACTION_TEST }");
+    EXPECT_EQ(reply.target_checks_size(), 3);
     std::vector<std::string> failures;
-    for (const pb::TargetCheck& check : reply->target_checks()) {
+    for (const pb::TargetCheck& check : reply.target_checks()) {
       if (!check.failure().empty()) failures.push_back(check.kind() + ": " + check.failure());
     }
     return failures;
