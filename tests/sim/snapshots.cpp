@@ -52,7 +52,10 @@ class LayerWriterNode final : public Node {
         history_(layered_history) {}
   ~LayerWriterNode() override { crash(); }
 
-  void request_burst() { burst_requests_.notify_all(); }
+  void request_burst(bool should_cancel = false) {
+    should_cancel_ = should_cancel;
+    burst_requests_.notify_all();
+  }
 
  private:
   void start_program() override {
@@ -90,12 +93,13 @@ class LayerWriterNode final : public Node {
     requests.spawn(history::run_workload(attachment, history_.workload, stop));
     co_await sleep_for(process_, draw_duration(context_.random, request_time / 4, 4 * request_time));
     stop.request_stop();
-    if (!draw_boolean(context_.random, context_.scenario.cancellation_probability))
+    if (!should_cancel_ && !draw_boolean(context_.random, context_.scenario.cancellation_probability))
       co_await requests.wait_for_all();
   }
 
   std::vector<AttachOptions> attachments_;
   LayeredHistory& history_;
+  bool should_cancel_ = false;
   std::unique_ptr<ClientNode> client_;
   WaitQueue burst_requests_{process_};
   TaskScope tasks_{process_};
@@ -113,10 +117,11 @@ class Snapshots final : public Extension {
     LayerWriterNode& writer = choose_element(random_, nodes_);
     if (draw_boolean(random_, 0.3)) delay_writes(writer);
     if (!start_command()) return;
-    run_.injector.spawn_admin_task(request_rounds());
     run_.injector.schedule_end(kMaxDrainTimeout + kHoldExpiryDelay, [] {});
-    disturb_hold(
-        run_, 1s, [this] { request_bursts(); }, writer);
+    // A reader would repair the blocks that the fence of S9 must repair.
+    if (draw_boolean(random_, 0.2)) return run_.injector.run_for(1s);
+    run_.injector.spawn_admin_task(request_rounds());
+    disturb_hold(run_, 1s, [this] { request_bursts(); }, writer);
   }
 
   void stop_workload() override {
@@ -134,7 +139,7 @@ class Snapshots final : public Extension {
     readers_.cancel_all();
     for (Snapshot& snapshot : snapshots_) {
       if (snapshot.status && snapshot.status->is_ok())
-        expect_ok("cannot read " + snapshot.name, simulation_.run_task(read_snapshot(snapshot)));
+        expect_ok("cannot read " + snapshot.name, read_in_any_epoch(snapshot));
     }
   }
 
@@ -223,7 +228,7 @@ class Snapshots final : public Extension {
     spdlog::info("FAULT connections {} -> {} stall for {:.3f} s", writer.get_name(), target.get_name(),
                  to_seconds(duration));
     simulation_.get_fabric().stall_connections(writer.get_process(), target, duration);
-    writer.request_burst();
+    writer.request_burst(draw_boolean(random_));
   }
 
   bool start_command() {
@@ -258,6 +263,16 @@ class Snapshots final : public Extension {
     }
   }
 
+  // A healthy cluster still moves replicas.
+  Status read_in_any_epoch(Snapshot& snapshot) {
+    Status status = simulation_.run_task(read_snapshot(snapshot));
+    for (int attempt = 0; attempt < 10 && status.get_code() == ErrorCode::kStaleEpoch; ++attempt) {
+      simulation_.run_for(500ms);
+      status = simulation_.run_task(read_snapshot(snapshot));
+    }
+    return status;
+  }
+
   // A metadata recovery can lose a volume whose targets are absent, but no snapshot of a volume that it
   // finds.
   Task<Status> read_snapshot(Snapshot& snapshot) {
@@ -274,6 +289,10 @@ class Snapshots final : public Extension {
       Status status = co_await read_snapshot_copies(run_.cluster.get_administrator(), *reply,
                                                     LayerNumber{record->layer_number()},
                                                     history_.workload.block_count, snapshot.observed.reads);
+      // That salvage marks every block of its groups as lost.
+      if (status.get_code() == ErrorCode::kDataLoss &&
+          context_.counters.contains("operator.accept_total_loss"))
+        continue;
       if (first_error.is_ok()) first_error = std::move(status);
     }
     co_return first_error;

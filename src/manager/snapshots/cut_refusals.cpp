@@ -58,7 +58,6 @@ Status check_attached_nodes_support_layers(const Volume& volume) {
 Status check_cut_allowed(const ClusterState& state, const Volume& volume, const std::string& snapshot_name) {
   if (state.get_feature_level() < FeatureLevel::kLevel5)
     return {ErrorCode::kUnsupportedVersion, "snapshots need feature level 5; complete the upgrade first"};
-  TWINBLOCK_RETURN_IF_ERROR(check_groups_serve(volume));
   TWINBLOCK_RETURN_IF_ERROR(check_layer_available(volume));
   TWINBLOCK_RETURN_IF_ERROR(check_attached_nodes_support_layers(volume));
   if (snapshot_name.empty()) return {};

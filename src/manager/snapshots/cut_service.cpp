@@ -17,6 +17,8 @@ constexpr size_t kMaxConcurrentVolumeCount = 256;
 // Each invalid cut leaves a layer.
 constexpr int kMaxInvalidCutCount = 4;
 constexpr Duration kCutPollInterval = 100ms;
+// A group does not serve during each epoch change, and a rebuild has many.
+constexpr Duration kEpochChangeTimeout = 5s;
 constexpr Duration kMinCompletionDelay = 250ms;
 constexpr Duration kMaxCompletionDelay = 8s;
 
@@ -24,11 +26,14 @@ bool has_prepared_layer(const Volume& volume) {
   return !volume.is_deleted && volume.get_record().layers().prepared_layer() != 0;
 }
 
+Status check_all_groups_serve(const VolumeList& volumes) {
+  for (const auto& volume : volumes) TWINBLOCK_RETURN_IF_ERROR(check_groups_serve(*volume));
+  return {};
+}
+
 Status check_ready_for_hold(const ClusterState& state, const VolumeList& volumes) {
-  for (const auto& volume : volumes) {
-    TWINBLOCK_RETURN_IF_ERROR(check_groups_serve(*volume));
-    TWINBLOCK_RETURN_IF_ERROR(check_writer_nodes(state, *volume));
-  }
+  TWINBLOCK_RETURN_IF_ERROR(check_all_groups_serve(volumes));
+  for (const auto& volume : volumes) TWINBLOCK_RETURN_IF_ERROR(check_writer_nodes(state, *volume));
   return {};
 }
 
@@ -165,6 +170,9 @@ Task<Result<HoldResult>> CutService::run_one_cut(const VolumeList& volumes, cons
                                                  TimePoint deadline) {
   for (const auto& volume : volumes)
     TWINBLOCK_CO_RETURN_IF_ERROR(check_cut_allowed(state_, *volume, request.snapshot_name));
+  TWINBLOCK_CO_RETURN_IF_ERROR(
+      co_await wait_until_ok([&] { return check_all_groups_serve(volumes); },
+                             std::min(deadline, environment_.get_time() + kEpochChangeTimeout)));
   // A prepared layer is never withdrawn, so a writer that is already silent must not cost one.
   TWINBLOCK_CO_RETURN_IF_ERROR(
       co_await wait_until_ok([&] { return check_ready_for_hold(state_, volumes); }, deadline));

@@ -283,6 +283,20 @@ TEST_F(CutTest, DeadExclusiveWriterFailsTheCommandAndDelaysNoFailover) {
   EXPECT_EQ(describe_layers("v"), "0 1 s@0");
 }
 
+TEST_F(CutTest, WaitsForAFailoverButNotForAnOutage) {
+  get_last_replica_target("w").lose_power();
+  simulation.run_for(1ms);
+  EXPECT_OK(run_cut());
+  for (const pb::AdminReply volume = show_volume("w");
+       const pb::Replica& replica : volume.groups(0).replicas())
+    get_target(replica.target_name()).crash();
+  simulation.run_for(1s);
+  const Duration start_time = simulation.get_elapsed_time();
+  EXPECT_THAT(std::string(run_cut("t").get_message()), HasSubstr("is not serving"));
+  EXPECT_LT(simulation.get_elapsed_time() - start_time, 6s);
+  EXPECT_EQ(describe_layers("w"), "0 1 s@0");
+}
+
 TEST_F(CutTest, DeletionOfAMemberFailsTheCutAndLeavesTheOthersUsable) {
   create_volume("x");
   nodes[0].ignored_hold_steps = {pb::HOLD_STEP_HOLD};
