@@ -27,11 +27,11 @@ def link_stack(stopped_cluster):
 
 
 def start_light_writer(cluster):
-    """Its slow replica reports start the probes."""
+    """Its slow replica reports start the probes. Without --thread, its job would outlive a kill of fio."""
     cluster.create_volume("light", "16M", stripe_width=48)
     uri = cluster.serve("light", node="light-node").get_uri()
     command = make_fio_command(
-        uri, *"--iodepth=4 --rate_iops=200 --time_based --runtime=600 --verify=0".split()
+        uri, *"--thread --iodepth=4 --rate_iops=200 --time_based --runtime=600 --verify=0".split()
     )
     return cluster.spawn("fio", command)
 
