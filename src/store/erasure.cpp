@@ -16,6 +16,9 @@ using store::Superblock;
 // The copy and the comparison of one chunk occupy the shard's thread for about 30 us.
 constexpr uint64_t kErasureChunkBytes = 256 << 10;
 constexpr int kErasureQueueDepth = 8;
+// A drive is often removed because of bad sectors, so the rest is still erased. Each failure can take as long
+// as the timeout of the device.
+constexpr int kMaxFailedChunkCount = 64;
 constexpr uint64_t kErasureStepBytes = 32 << 20;  // Between two updates of the marker.
 
 struct StoredErasureMarker {
@@ -70,30 +73,37 @@ class RangeEraser {
 
   // The discard only returns the space. Some devices return other bytes than zeros after it, and so does an
   // encrypted one.
-  Task<Status> erase_range(uint64_t start_bytes, uint64_t end_bytes) {
-    for (;;) {
-      TWINBLOCK_CO_RETURN_IF_ERROR(co_await run_pass(Pass::kOverwrite, start_bytes, end_bytes));
-      TWINBLOCK_CO_RETURN_IF_ERROR(co_await drive_.sync());
-      if (should_discard_) std::ignore = co_await drive_.deallocate(start_bytes, end_bytes - start_bytes);
-      Status status = co_await run_pass(Pass::kVerify, start_bytes, end_bytes);
-      if (status.is_ok() || !std::exchange(should_discard_, false)) co_return status;
-    }
+  Task<> erase_range(uint64_t start_bytes, uint64_t end_bytes) {
+    co_await run_pass(Pass::kOverwrite, start_bytes, end_bytes);
+    record_result(co_await drive_.sync());
+    if (!failure_.is_ok()) co_return;
+    if (should_discard_) std::ignore = co_await drive_.deallocate(start_bytes, end_bytes - start_bytes);
+    co_await run_pass(Pass::kVerify, start_bytes, end_bytes);
+    if (failure_.is_ok() || !std::exchange(should_discard_, false)) co_return;
+    failure_ = {};
+    failed_chunk_count_ = 0;
+    co_await erase_range(start_bytes, end_bytes);
   }
+
+  const Status& get_first_failure() const { return failure_; }
+  bool has_too_many_failures() const { return failed_chunk_count_ >= kMaxFailedChunkCount; }
 
  private:
   enum class Pass : uint8_t { kOverwrite, kVerify };
 
-  Task<Status> run_pass(Pass pass, uint64_t start_bytes, uint64_t end_bytes) {
+  void record_result(Status status) {
+    if (!status.is_ok() && failed_chunk_count_++ == 0) failure_ = std::move(status);
+  }
+
+  Task<> run_pass(Pass pass, uint64_t start_bytes, uint64_t end_bytes) {
     next_offset_bytes_ = start_bytes;
-    status_ = {};
     TaskScope workers(environment_);
     for (int count = 0; count < kErasureQueueDepth; ++count) workers.spawn(process_chunks(pass, end_bytes));
     co_await workers.wait_for_all();
-    co_return status_;
   }
 
   Task<> process_chunks(Pass pass, uint64_t end_bytes) {
-    while (next_offset_bytes_ < end_bytes && status_.is_ok()) {
+    while (next_offset_bytes_ < end_bytes && !has_too_many_failures()) {
       const uint64_t offset_bytes = next_offset_bytes_;
       const uint64_t size_bytes = std::min(kErasureChunkBytes, end_bytes - offset_bytes);
       next_offset_bytes_ += size_bytes;
@@ -101,7 +111,7 @@ class RangeEraser {
       if (pace_io_) co_await pace_io_(size_bytes);
       auto io = pass == Pass::kOverwrite ? overwrite_chunk(offset_bytes, size_bytes)
                                          : verify_chunk(offset_bytes, size_bytes);
-      if (Status status = co_await io; !status.is_ok()) status_ = std::move(status);
+      record_result(co_await io);
     }
   }
 
@@ -125,7 +135,8 @@ class RangeEraser {
   const Buffer zeros_ = create_zero_buffer(kErasureChunkBytes);
   bool should_discard_ = true;
   uint64_t next_offset_bytes_ = 0;
-  Status status_;
+  int failed_chunk_count_ = 0;
+  Status failure_;
 };
 
 }  // namespace
@@ -147,19 +158,19 @@ Task<Status> erase_content(Environment& environment, Drive& drive, ErasureMarker
   TWINBLOCK_CHECK(size_bytes >= kErasureHeaderBytes);
   TWINBLOCK_CO_RETURN_IF_ERROR(co_await write_erasure_marker(drive, marker));
   RangeEraser eraser(environment, drive, std::move(pace_io));
-  while (marker.erased_bytes < size_bytes) {
-    const uint64_t data_offset_bytes = co_await drive.find_next_data(marker.erased_bytes);
+  for (ErasureMarker next_marker = marker;
+       !next_marker.is_complete(drive) && !eraser.has_too_many_failures();) {
+    const uint64_t data_offset_bytes = co_await drive.find_next_data(next_marker.erased_bytes);
     const uint64_t start_bytes = data_offset_bytes - data_offset_bytes % kBlockSize;
-    // The caller may report `marker` at any time, so it advances only once the drive has the new one.
-    ErasureMarker next_marker = marker;
     next_marker.erased_bytes =
         std::min(size_bytes, start_bytes - start_bytes % kErasureStepBytes + kErasureStepBytes);
-    if (data_offset_bytes < size_bytes)
-      TWINBLOCK_CO_RETURN_IF_ERROR(co_await eraser.erase_range(start_bytes, next_marker.erased_bytes));
+    if (data_offset_bytes < size_bytes) co_await eraser.erase_range(start_bytes, next_marker.erased_bytes);
+    if (!eraser.get_first_failure().is_ok()) continue;
+    // The caller may report `marker` at any time, so it advances only once the drive has the new one.
     TWINBLOCK_CO_RETURN_IF_ERROR(co_await write_erasure_marker(drive, next_marker));
-    marker = std::move(next_marker);
+    marker = next_marker;
   }
-  co_return Status();
+  co_return eraser.get_first_failure();
 }
 
 }  // namespace twinblock

@@ -122,6 +122,20 @@ def force_recovery_without(cluster, former_id, absent_ids):
     return remaining_ids
 
 
+def force_recovery_with_unknown_volume(cluster, mirror_ids):
+    """Recovers the metadata without the only holders of a volume. Returns the other targets."""
+    remaining_ids = sorted(set(cluster.list_process_ids("target")) - set(mirror_ids))
+    kill_simultaneously(cluster, "manager-1", *mirror_ids)
+    erase_metadata(cluster)
+    start_processes(cluster, "manager-1")
+    wait_for_running_targets(cluster, len(remaining_ids))
+    cluster.run("cluster", "recover-metadata", allow_missing_targets=True)
+    wait_for_running_targets(cluster, len(remaining_ids))
+    cluster.create_volume("other", "4M")
+    cluster.wait_until_healthy()
+    return remaining_ids
+
+
 def connect_all_targets(cluster):
     def count_connected_targets():
         return sum(target["state"] != "down" for target in cluster.get_status()["targets"])

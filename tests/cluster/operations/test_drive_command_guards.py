@@ -5,9 +5,8 @@ import os
 from harness.machine import TWINBLOCK, wait_until
 from harness.releases import supported_releases
 from maintenance_support import format_drive, start_with_one_group
-from metadata_support import kill_simultaneously, start_processes, wait_for_running_targets
+from metadata_support import force_recovery_with_unknown_volume
 from operations_support import assert_refused
-from recovery_support import erase_metadata
 
 
 def zero_superblocks(path):
@@ -17,15 +16,7 @@ def zero_superblocks(path):
 
 def test_unreadable_drive_is_not_formatted_while_the_metadata_may_lack_volumes(start_cluster):
     cluster, mirror_ids = start_with_one_group(start_cluster)
-    remaining_ids = sorted(set(cluster.list_process_ids("target")) - set(mirror_ids))
-    kill_simultaneously(cluster, "manager-1", *mirror_ids)
-    erase_metadata(cluster)
-    start_processes(cluster, "manager-1")
-    wait_for_running_targets(cluster, len(remaining_ids))
-    cluster.run("cluster", "recover-metadata", allow_missing_targets=True)
-    wait_for_running_targets(cluster, len(remaining_ids))
-    cluster.create_volume("other", "4M")
-    cluster.wait_until_healthy()
+    force_recovery_with_unknown_volume(cluster, mirror_ids)
     zero_superblocks(cluster.get_drive_path(mirror_ids[0]))
     assert_refused(format_drive(cluster, mirror_ids[0]), "the metadata may lack volumes")
     cluster.run("cluster", "confirm-metadata")

@@ -10,6 +10,7 @@ from harness.machine import TWINBLOCK, wait_until
 from harness.media import attach_loop_device, create_sparse_file
 from harness.releases import parametrize_releases
 from maintenance_support import get_config_path, start_with_one_group, wait_for_target_state
+from metadata_support import force_recovery_with_unknown_volume
 from operations_support import (
     ApiClient,
     assert_refused,
@@ -103,7 +104,9 @@ def test_drive_removal_erases_the_drive(filled_cluster):
     result = cluster.run_json("drive", "remove", TARGET, path)
     assert [(drive["path"], drive["is_erased"]) for drive in result["drives"]] == [(str(path), True)]
     assert is_erased(path)
-    wait_for_audit_entry(cluster, command="change_target", result="ok")
+    entries = map(json.loads, (cluster.directory / "manager-1/audit.log").read_text().splitlines())
+    actions = [entry["arguments"]["action"] for entry in entries if entry["command"] == "change_target"]
+    assert actions == ["drain", "erase", "remove"]
     check_volume(cluster, "data", VOLUME_BYTES)
     cluster.run("drive", "add", TARGET, path)
 
@@ -237,6 +240,16 @@ def test_drive_is_not_erased_while_the_cluster_is_unavailable(start_cluster):
     wait_until(lambda: cluster.get_status()["health"] == "unavailable", "the outage")
     output = cluster.run("drive", "remove", target_id, path).stdout
     assert REMARK in output and "the cluster is unavailable" in output
+    assert read_content(path).startswith(b"twinblock store")
+
+
+def test_drive_is_not_erased_while_the_metadata_may_lack_volumes(start_cluster):
+    cluster, mirror_ids = start_with_one_group(start_cluster, drives=2)
+    target_id = force_recovery_with_unknown_volume(cluster, mirror_ids)[0]
+    path = cluster.get_drive_path(target_id)
+    cluster.run("drive", "drain", target_id, path)
+    output = cluster.run("drive", "remove", target_id, path).stdout
+    assert REMARK in output and "the metadata may lack volumes" in output
     assert read_content(path).startswith(b"twinblock store")
 
 

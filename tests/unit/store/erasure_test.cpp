@@ -73,6 +73,26 @@ TEST_F(ErasureTest, OverwritesAgainIfADiscardedRangeIsNotZero) {
   EXPECT_FALSE(has_data_beyond_header(*disk));
 }
 
+TEST_F(ErasureTest, FailedWriteIsReportedAndTheRestIsErased) {
+  const uint64_t write_count = disk->statistics.write_count;
+  disk->write_observer = [&] {
+    if (disk->statistics.write_count == write_count + 1) disk->faults.failing_write_count = 1;
+  };
+  EXPECT_THAT(erase().get_message(), testing::HasSubstr("Input/output error"));
+  EXPECT_EQ(read_marker().value_or(ErasureMarker{.erased_bytes = 0}).erased_bytes, kErasureHeaderBytes);
+  std::array<std::byte, 6> last_bytes{};
+  disk->read_bytes((80 << 20) - last_bytes.size(), last_bytes);
+  EXPECT_TRUE(is_all_zero(last_bytes));
+}
+
+TEST_F(ErasureTest, StopsIfEveryWriteFails) {
+  disk->is_preallocated = true;
+  const uint64_t write_count = disk->statistics.write_count;
+  disk->write_observer = [&] { disk->faults.failing_write_count = 1; };
+  EXPECT_FALSE(erase().is_ok());
+  EXPECT_LT(disk->statistics.write_count - write_count, 80);
+}
+
 TEST_F(ErasureTest, ReadsAMarkerOfVersion1) {
   Buffer sector(kSectorSize);
   std::ranges::fill(sector, std::byte{});
