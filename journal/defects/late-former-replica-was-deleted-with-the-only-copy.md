@@ -21,7 +21,7 @@ and the lock owner returns those that it lacks. Usually there are none, and the 
 with the ranges, and the comparison repeats every 30 s, so that an overwrite or a resend ends the problem. `volume salvage --restore-late-writes` lets it rejoin without hiding
 those versions, and the ordinary repair spreads them. `--discard-late-writes` deletes it.
 
-Unlike a diverged replica, it blocks no command or attach, and repairs unreadable blocks. The list is in the group's record and not in the assignment, so an absent drive is
+Unlike a diverged replica, it blocks no attach, fence or drain, and repairs unreadable blocks. Only an erasure and the last-copy check of `drive format` refuse its drive. The list is in the group's record and not in the assignment, so an absent drive is
 not awaited by a salvage. The comparison ignores fences, which also covers a write that the merge has skipped because of one.
 
 | Rejected | Why |

@@ -267,14 +267,18 @@ class LateWriteTest : public LateFormerReplicaTest {
     return problem == status.problems().end() ? "" : problem->description();
   }
 
+  ErrorCode get_command_result(const pb::AdminRequest& request) {
+    return simulation_.run_task(admin_connection_->call_admin(request, administrator_.get_time() + 60s))
+        .get_status()
+        .get_code();
+  }
+
   ErrorCode decide_late_writes(bool restores) {
     pb::AdminRequest request;
     request.mutable_salvage_volume()->set_name("data");
     request.mutable_salvage_volume()->set_restore_late_writes(restores);
     request.mutable_salvage_volume()->set_discard_late_writes(!restores);
-    return simulation_.run_task(admin_connection_->call_admin(request, administrator_.get_time() + 60s))
-        .get_status()
-        .get_code();
+    return get_command_result(request);
   }
 
   void fence_writer() {
@@ -310,6 +314,17 @@ TEST_F(LateWriteTest, RestoreWaitsForTheEndOfTheWritersAndReturnsTheWrite) {
   ASSERT_EQ(decide_late_writes(true), ErrorCode::kOk);
   EXPECT_TRUE(read_block() == new_data_);
   expect_decided_block(kNewValue);
+}
+
+TEST_F(LateWriteTest, LastCopyCheckRefusesTheDriveUntilTheDiscard) {
+  const pb::ClusterStatus status = get_status();
+  const auto target = std::ranges::find(status.targets(), first_->process.get_name(), &pb::TargetStatus::id);
+  pb::AdminRequest request;
+  request.mutable_check_drive_content()->set_drive_uuid(target->drives(0).uuid());
+  EXPECT_EQ(get_command_result(request), ErrorCode::kBusy);
+  ASSERT_EQ(decide_late_writes(false), ErrorCode::kOk);
+  simulation_.run_for(5s);
+  EXPECT_EQ(get_command_result(request), ErrorCode::kOk);
 }
 
 TEST_F(LateWriteTest, DiscardDeletesTheReplica) {
