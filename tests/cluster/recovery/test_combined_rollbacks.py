@@ -171,6 +171,22 @@ def test_restored_members_without_the_former_replica_that_has_the_write(
         cluster.verify_volume("data")
 
 
+@pytest.mark.slow
+def test_operator_restores_the_write_of_a_former_replica_that_returns_too_late(start_cluster, open_node):
+    cluster, member_ids = restore_members_after_resent_write(start_cluster)
+    start_processes(cluster, "manager-1", *member_ids)
+    wait_for_running_targets(cluster, 2)
+    cluster.run("cluster", "confirm-metadata")
+    cluster.wait_until_healthy()
+    cluster.start()
+    wait_for_status_text(cluster, "--restore-late-writes")
+    for attachment in cluster.show_volume("data")["attachments"]:
+        cluster.run("volume", "fence", "data", node=attachment["node"])
+    assert "restored" in cluster.run("volume", "salvage", "data", restore_late_writes=True).stdout
+    assert attempt_read(open_node("reader")) == NEW_BLOCK
+    cluster.verify_volume("data")
+
+
 def test_truthful_confirmation_after_a_zeroed_commit_returns_no_old_data(start_cluster, open_node):
     """The write must still be the last log record at the power loss, which a late pause misses."""
     cluster, (damaged_id, lost_id) = start_with_one_group(start_cluster, targets=3)
