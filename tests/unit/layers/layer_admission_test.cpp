@@ -73,6 +73,22 @@ TEST_F(LayerAdmissionTest, SwitchOutlastsALaterRecordWithTheSamePreparedLayer) {
   EXPECT_EQ(send_request(Opcode::kToken, kWriter, 3, LayerNumber{3}), ErrorCode::kStaleLayer);
 }
 
+TEST_F(LayerAdmissionTest, CopyCompletesOnceItLearnsThatItsSourceHasRemovedALayer) {
+  write({0, 1}, make_write(0, take_version(), 'a'));
+  activate_epoch({{0}, {2, 2}});
+  auto& numbers = *volume.mutable_volume()->mutable_layers()->mutable_layer_numbers();
+  numbers.erase(numbers.begin() + 1);
+  volume.set_state_version(volume.state_version() + 1);
+  pb::TargetUpdate update;
+  *update.add_volumes() = volume;
+  send_update(0, update);
+  permit_copy(2);
+  ASSERT_FALSE(wait_for_copy(2, 5s));
+  send_update(2, update);
+  ASSERT_TRUE(wait_for_copy(2));
+  EXPECT_EQ(read_block(2, 0), "a");
+}
+
 TEST_F(LayerAdmissionTest, OnlyARepairWritesTheUnwrittenFlagAndOnlyOnZeros) {
   const auto write_run = [&](Opcode opcode, uint32_t flags) {
     RawRequest request = make_request(opcode, kWriter);
