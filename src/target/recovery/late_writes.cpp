@@ -28,7 +28,7 @@ Task<> hide_unrestored_blocks(ReplicaContext& context) {
       RunScanner scanner(context.store, range, ReadMode::kUnsettled);
       while (co_await scanner.read_next()) {
         for (const BlockRun& run : scanner.get_runs()) {
-          if ((run.flags & ~kRunZero) == kRunUnsettled)
+          if ((run.get_state_flags() & ~kRunZero) == kRunUnsettled)
             restored_ranges.push_back(get_run_range(range.segment, run));
         }
       }

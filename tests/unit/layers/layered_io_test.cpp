@@ -183,6 +183,21 @@ TEST_P(LayeredIoTest, AttachmentForgetsItsNewestBlockWithItsLayer) {
   EXPECT_EQ(write_block(client, 0, 1), ErrorCode::kOk);
 }
 
+TEST_F(LayerTest, ResizeStaysWithinTheSegmentStride) {
+  cut_volume();
+  const auto resize_volume = [&](uint64_t size_bytes) {
+    pb::AdminRequest request;
+    request.mutable_update_volume()->set_name("data");
+    request.mutable_update_volume()->set_size_bytes(size_bytes);
+    return simulation_.run_task(admin_connection_->call_admin(request, administrator_.get_time() + 30s))
+        .get_code();
+  };
+  EXPECT_EQ(resize_volume(uint64_t{9} << 40), ErrorCode::kOutOfRange);
+  EXPECT_EQ(show_volume().volume().volume().extents_size(), 1);
+  EXPECT_EQ(resize_volume(uint64_t{7} << 40), ErrorCode::kOk);
+  wait_until_healthy();
+}
+
 TEST_F(LayerTest, LayeredVolumeRefusesANodeOfRelease130) {
   sim::Process& process = simulation_.add_process("old-node", Role::kClient);
   ManagerConnection connection(process, process.get_network(), {"manager-1:7000"}, nullptr);
