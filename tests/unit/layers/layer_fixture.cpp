@@ -62,7 +62,7 @@ void LayerTest::prepare_layer() {
 
 void LayerTest::publish_prepared_layer() {
   edit_layers([](pb::LayerList& layers) {
-    layers.add_layer_numbers(layers.prepared_layer());
+    if (layers.prepared_layer() != 0) layers.add_layer_numbers(layers.prepared_layer());
     layers.clear_prepared_layer();
   });
 }

@@ -16,6 +16,7 @@ class LayerTest : public ClientTest {
   void TearDown() override { tasks_.cancel_all(); }
 
   // These change the stored record of the volume and restart the manager, which then publishes it.
+  // The new leader completes a prepared layer after 250 ms (S9), unless a writer does not confirm its hold.
   void prepare_layer();
   void publish_prepared_layer();
   void remove_layer(uint32_t layer_number);

@@ -102,8 +102,10 @@ TEST_P(LayerRuleTest, RestartedReplicaFindsItsSwitchInItsSegments) {
   select_rule(ProtocolRule::kS3SwitchOnSegment);
   prepare_shared_volume();
   ASSERT_EQ(write_block(*new_node_, 0, 2), ErrorCode::kOk);
+  fabric_.block_link(manager_process_, old_node_->process);
   const std::array mirrors{&get_replica_target(0), &get_replica_target(1)};
   for (Target* mirror : mirrors) restart_target(*mirror);
+  ASSERT_EQ(show_volume().volume().volume().layers().prepared_layer(), 1);
   expect_result(read_values(*old_node_, 0, 1), {2}, {1});
 }
 

@@ -69,11 +69,15 @@ class RandomCutTest : public LayerTest,
   }
   void cut_with_faults() {
     prepare_layer();
+    // No hold reaches this writer, so the leader leaves the layer prepared.
+    fabric_.block_link(manager_process_, workers_.front().process);
     simulation_.run_for(500ms);
     for (Worker& worker : workers_) {
       for (uint64_t count = random_.draw_below(4); count > 0; --count) inject_fault();
       if (random_.draw_below(2) == 0) adopt_prepared_layer(worker.attachment.get_attachment());
     }
+    ASSERT_NE(show_volume().volume().volume().layers().prepared_layer(), 0);
+    fabric_.unblock_link(manager_process_, workers_.front().process);
     publish_prepared_layer();
     wait_until_healthy();
   }
