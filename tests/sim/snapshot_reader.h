@@ -1,6 +1,7 @@
 // Reads a snapshot from each replica alone, without the client's read path and its repairs.
 #pragma once
 
+#include "base/ids.h"
 #include "protocol/admin.pb.h"
 #include "sim_environment/simulation.h"
 #include "tools/history/snapshot_checker.h"

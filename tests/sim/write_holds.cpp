@@ -68,6 +68,7 @@ class WriteHolds final : public Extension {
     std::vector<Process*> destinations = {&client.get_process()};
     for (TargetNode* target : run_.injector.choose_targets()) destinations.push_back(&target->get_process());
     std::vector<Process*> managers;
+    managers.reserve(run_.cluster.managers.size());
     for (ManagerNode& manager : run_.cluster.managers) managers.push_back(&manager.get_process());
     run_.injector.block_links(managers, destinations, true, duration);
     run_.injector.spawn_admin_task(

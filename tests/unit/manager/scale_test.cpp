@@ -135,6 +135,13 @@ class ScaleTest : public ManagerFixture {
     }
   }
 
+  // Until the first node has received `step`, or the cut has ended.
+  Task<> wait_for_step(Future<Result<CutResult>> result, std::optional<pb::HoldStep> step) {
+    while (!result->has_value() &&
+           std::ranges::count(nodes[0].hold_requests, step, &pb::HoldRequest::step) == 0)
+      co_await sleep(step ? 50us : 1ms);
+  }
+
   // B25. Returns the pause in virtual time. The CPU time of the pause adds to it on a real machine.
   Duration measure_snapshot(const std::string& name, int volume_count, Duration max_duration) {
     CutRequest request{.snapshot_name = name};
@@ -142,19 +149,14 @@ class ScaleTest : public ManagerFixture {
       request.volume_names.push_back(fmt::format("v{}", index));
     const auto result = std::make_shared<std::optional<Result<CutResult>>>();
     CutService& cuts = *managers[wait_for_leader()].manager->find_cut_service();
-    const auto wait_for_step = [&](std::optional<pb::HoldStep> step) -> Task<> {
-      while (!result->has_value() &&
-             std::ranges::count(nodes[0].hold_requests, step, &pb::HoldRequest::step) == 0)
-        co_await sleep(step ? 50us : 1ms);
-    };
     for (StubNode& node : nodes) node.hold_requests.clear();
     fmt::print("snapshot of {} volumes\n", volume_count);
     cuts.spawn_task(store_result(cuts.run_cut(request), result));
-    Duration duration = measure("  prepare", wait_for_step(pb::HOLD_STEP_PING));
-    duration += measure("  ping, send hold", wait_for_step(pb::HOLD_STEP_HOLD));
+    Duration duration = measure("  prepare", wait_for_step(result, pb::HOLD_STEP_PING));
+    duration += measure("  ping, send hold", wait_for_step(result, pb::HOLD_STEP_HOLD));
     fmt::print("  {} pings\n", nodes[0].hold_requests.size() - 1);
-    duration += measure("  confirm, release", wait_for_step(pb::HOLD_STEP_RELEASE));
-    duration += measure("  publish", wait_for_step(std::nullopt));
+    duration += measure("  confirm, release", wait_for_step(result, pb::HOLD_STEP_RELEASE));
+    duration += measure("  publish", wait_for_step(result, std::nullopt));
     EXPECT_LT(duration, max_duration);
     EXPECT_OK((*result)->get_status());
     const Duration pause = (*result)->is_ok() ? (**result)->pause : Duration::max();
