@@ -6,6 +6,39 @@ Nothing bounded a node's data in its connections. On a link that drops nothing, 
 waited behind them three times, and the manager fenced the node. With 21 s of link time, 16 to 18% of the writes succeeded, and an idle volume's writes failed.
 [link-window.md](../../docs/internals/link-window.md) describes the result.
 
+## Where the time goes
+
+`bench/run B31 B11 --seconds 2` on 32 idle cores, three alternating runs of ec11fdf1 and 463f9862; median (range). A small write alone has a p99 of 0.35 to 0.74 ms here, because
+the loops sleep at 500 writes/s. The cells are what bulk IO adds to that, in KiB of link time. The goal is 192 KiB, and 80% of the link.
+
+| Link, Gbit/s | Bulk IO | Small writes of | 1.3.0 | Now | Useful now, % |
+|---|---|---|---|---|---|
+| 1 | Own writes | The same daemon | 3,350 (2,984 to 3,714) | 5 (-17 to 9) | 97 (97 to 99) |
+| | | Another process | 3,797 (3,718 to 3,980) | 18 (17 to 20) | |
+| 1 | Own reads | The same daemon | 1,248 (1,230 to 1,338) | -5 (-12 to 23) | 98 |
+| | | Another process | 2,389 (2,380 to 2,438) | 20 (18 to 23) | |
+| 5 | Own writes | The same daemon | 1,937 (1,828 to 2,188) | 135 (130 to **353**) | 87 (**75** to 89) |
+| | | Another process | 5,340 (5,150 to 5,385) | **990** (5 to 1,130) | |
+| 5 | Own reads | The same daemon | 882 (762 to 1,008) | **315** (272 to 332) | 82 (80 to 83) |
+| | | Another process | 2,825 (2,620 to 2,910) | **1,955** (1,930 to 2,030) | |
+| 1 | 16 senders | Another node | 27,089 (27,087 to 27,092) | **24,016** (22,996 to 25,547); see below | 99 |
+| 5 | 16 senders | Another node | 27,940 (27,285 to 28,555) | **285** (180 to 290) | 93 (92 to 94) |
+
+| Unlimited link, MiB/s | 1.3.0 | Now |
+|---|---|---|
+| One daemon writes; reads | 247 (235 to 249); 412 (377 to 444) | 438 (362 to 469); 960 (780 to 991) |
+| 16 senders | 2,517 (2,458 to 2,582) | 2,453 (2,268 to 2,477) |
+| B11 writes, 4x8; 8x4 | 2,256 (2,192 to 2,455); 2,624 (2,584 to 2,749) | **2,137** (2,092 to 2,164); 2,586 (2,440 to 3,087) |
+| B11 reads, 4x8; 8x4 | 4,643 (4,276 to 5,033); 6,317 (6,218 to 6,473) | 4,150 (3,658 to 4,625); 6,777 (5,756 to 6,854) |
+
+The first row is no gain of the window: 1.3.0 was faster on the link of 5 Gbit/s than there, for a reason that is not traced.
+
+In 1.3.0 nearly all of the added time is the link's queue: 4 MiB of chunks for a daemon's writes, and 2 MiB for its reads. What remains at 5 Gbit/s:
+
+- **Another process** waits in the link. 5 Gbit/s is about what one loop encrypts, so the daemon is saturated, and tolerates a queue (see "The signal").
+  Sampled with `tc`, that queue had a p99 of 1,248 to 2,135 KiB. IO threads would remove the saturation; socket timestamps would tell the two delays apart.
+- **The same daemon** probably waits for its own loop, which still copies 1 MiB and receives 256 KiB at once. 192 KiB are only 315 µs at this rate.
+
 ## Where the window sits
 
 | Option | Verdict |

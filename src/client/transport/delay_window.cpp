@@ -21,7 +21,8 @@ constexpr Duration kMaxLocalRoundTrip = 1ms;
 
 constexpr int kMinSampleCount = 4;
 constexpr double kDrainFactor = 0.9;
-constexpr double kMinReductionFactor = 0.5;
+constexpr double kMinFirstReductionFactor = 0.5;
+constexpr double kMinReductionFactor = 0.125;
 constexpr double kGrowthPerRound = 0.06;
 constexpr double kRoundsPerGrowthStep = 8;
 constexpr int kMaxStreakRoundCount = 3;
@@ -98,7 +99,9 @@ Duration DelayWindow::record_sample(const RoundTripSample& measured, Duration ex
   jitter_ += (std::chrono::abs(delay - std::exchange(last_delay_, delay)) - jitter_) / kJitterSampleCount;
   // The bound keeps a pause of either process from delaying the next transfer.
   pacing_round_trip_ = base + std::min(delay, 4 * get_target_delay(sample));
-  if (is_in_slow_start_ && has_delayed_transfer_ && !indicates_queue(sample)) {
+  // A queue that grows fast has much jitter.
+  if (is_in_slow_start_ && has_delayed_transfer_ &&
+      delay <= std::max(get_target_delay(sample), std::min(2 * jitter_, base))) {
     const auto max_size_bytes = std::max(size_bytes_, 2.0 * static_cast<double>(peak_in_flight_bytes_));
     size_bytes_ = std::min(
         size_bytes_ + static_cast<double>(std::max(measured.size_bytes, kMinTransferBytes)), max_size_bytes);
@@ -112,20 +115,27 @@ void DelayWindow::add_to_round(const DelaySample& sample, TimePoint send_time, T
   if (sample_count_ >= kMinSampleCount && send_time - round_start_time_ >= now - send_time) end_round(now);
 }
 
+void DelayWindow::reset_base() {
+  streak_.reset();
+  base_round_trip_ = {};
+  standing_delay_ = {};
+  is_in_slow_start_ = true;
+}
+
 void DelayWindow::shrink_window(TimePoint now) {
   if (!streak_) streak_ = {now};
   // A delay that no reduction removes is a longer route, or the queue of senders that do not back off.
-  if (++streak_->round_count > kMaxStreakRoundCount && now - streak_->start_time > kMaxStreakTime) {
-    streak_.reset();
-    base_round_trip_ = {};
-    standing_delay_ = {};
-    is_in_slow_start_ = true;
-    return;
+  if (++streak_->round_count > kMaxStreakRoundCount && now - streak_->start_time > kMaxStreakTime &&
+      size_bytes_ <= kLargestMinWindowBytes) {
+    has_reset_base_ = true;
+    return reset_base();
   }
+  // The first long delay may be a stall of either process.
+  const double min_factor = streak_->round_count == 1 ? kMinFirstReductionFactor : kMinReductionFactor;
   const Duration base = best_sample_.base_round_trip;
   const Duration idle_round_trip = base + best_sample_.target_time;
   const double factor =
-      std::max(kDrainFactor * idle_round_trip / (idle_round_trip + standing_delay_), kMinReductionFactor);
+      std::max(kDrainFactor * idle_round_trip / (idle_round_trip + standing_delay_), min_factor);
   const double min_size_bytes =
       std::min(double{kMinTransferBytes} * base / kMaxPacingInterval, kLargestMinWindowBytes);
   size_bytes_ =

@@ -8,6 +8,7 @@
 #include <array>
 #include <cstdint>
 #include <optional>
+#include <utility>
 
 #include "base/time.h"
 
@@ -55,6 +56,9 @@ class DelayWindow {
 
   // A small message waits for whole transfers, so a window holds several.
   size_t get_transfer_bytes() const;
+  void reset_base();
+  // Whether it has done that itself since the previous call.
+  bool take_base_reset() { return std::exchange(has_reset_base_, false); }
   // The shortest of the last round.
   Duration get_standing_delay() const { return standing_delay_; }
 
@@ -79,6 +83,7 @@ class DelayWindow {
   double size_bytes_ = 256 << 10;
   size_t in_flight_bytes_ = 0;
   bool has_seen_queue_ = false;
+  bool has_reset_base_ = false;
   bool is_in_slow_start_ = true;
   int growth_round_count_ = 0;  // Since the last reduction.
   std::optional<ReductionStreak> streak_;

@@ -71,6 +71,9 @@ void LinkTransfer::record_reply(size_t data_size_bytes, Duration target_time, bo
   const Duration loop_delay = is_saturated ? kSaturatedLoopDelay : Duration();
   const RoundTripSample sample{send_time_, round_trip, target_time, data_size_bytes};
   const Duration delay = scheduler_.window_.record_sample(sample, loop_delay, now);
+  if (scheduler_.window_.take_base_reset()) {
+    for (auto& [name, path] : scheduler_.paths_) path.window.reset_base();
+  }
   scheduler_.min_delay_ = std::min(scheduler_.min_delay_.value_or(delay), delay);
   path_.window.record_sample(sample, loop_delay + scheduler_.window_.get_standing_delay(), now);
 }

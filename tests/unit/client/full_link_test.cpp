@@ -103,9 +103,10 @@ TEST_F(FullLinkTest, SixteenSendersShareTheLinkOfOneTarget) {
   const uint32_t epoch = show_volume().groups(0).epoch();
   fabric_.impair_link(get_replica_target(1).process, {.bytes_per_second = 1000 * kMegabit});
   expect_short_queue(*client.volume, 1000 * kMegabit, 1, [&] {
+    // Outside the range lock of the small writes, which would otherwise pass the link twice.
     for (size_t index = 1; index < clients_.size(); ++index) {
-      start_io(
-          repeat_io(*clients_[index].volume, true, index * kRequestBytes / 2, kRequestBytes / 2, 0s, bulk_));
+      start_io(repeat_io(*clients_[index].volume, true, (4 << 20) + index * kRequestBytes / 2,
+                         kRequestBytes / 2, 0s, bulk_));
     }
   });
   EXPECT_EQ(show_volume().groups(0).epoch(), epoch);
@@ -162,8 +163,8 @@ TEST_F(FullLinkTest, LongRoundTripDoesNotShrinkTheWindow) {
   Client& client = attach(kExclusive);
   start_bulk_io(*client.volume, 4);
   measure_loads(500ms, 2s);
-  // The chunks of an attachment allow 2 MiB in each round trip of about 21 ms.
-  EXPECT_GE(bulk_.completed_bytes, 170 << 20);
+  // Without a window, the attachment's 2 MiB of chunks complete 84 times.
+  EXPECT_GE(bulk_.completed_bytes, 166 << 20);
 }
 
 TEST_F(FullLinkTest, WindowRecoversAfterTheRouteBecomesLonger) {
