@@ -64,9 +64,9 @@ class GuestNode(VirtualMachine):
         return (self.exchange_directory / "daemon.log").read_text(errors="replace")
 
     def attach_export(self, volume_name, frontend, mode="exclusive"):
-        return json.loads(
-            self.run_script(f"twinblock attach {volume_name} --frontend {frontend} --mode {mode} --json")
-        )
+        # The output of a script includes stderr, on which a successful attach can print a note.
+        command = f"twinblock attach {volume_name} --frontend {frontend} --mode {mode} --json"
+        return json.loads(self.run_script(f"{command} 2>attach.errors || {{ cat attach.errors; false; }}"))
 
     def attach_device(self, volume_name, frontend, mode="exclusive"):
         """Returns the path of the block device."""
