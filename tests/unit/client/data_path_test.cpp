@@ -100,8 +100,14 @@ TEST_P(BusyVolumeTest, SmallWritesOvertakeTheBacklogOfAnotherVolume) {
   const size_t initial_count = requests_.size();
   for (uint64_t block = 0; block < 8; ++block)
     ASSERT_EQ(wait_for(start_io(volume->write(block * kBlockSize, make_bytes(2)))), ErrorCode::kOk);
-  // Each busy request is 8 chunks to 2 replicas, and most of them have yet to be sent.
-  EXPECT_LT(requests_.size() - initial_count, kRequestCount * 16 / 2);
+  // Each busy request is 8 chunks to 2 replicas, and most of them have yet to be sent. A chunk may be sent in
+  // slices, so those count by their size.
+  size_t block_count = 0;
+  for (const SentRequest& request : std::span(requests_).subspan(initial_count)) {
+    const uint32_t count = request.header.range.block_count;
+    block_count += count > 1 ? count : kStripeUnitBlockCount;
+  }
+  EXPECT_LT(block_count / kStripeUnitBlockCount, kRequestCount * 16 / 2);
   for (const PendingStatus& status : statuses_) EXPECT_EQ(wait_for(status), ErrorCode::kOk);
 }
 
