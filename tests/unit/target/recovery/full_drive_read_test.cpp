@@ -90,6 +90,7 @@ TEST_F(FullDriveReadTest, RevertsARefusedWriteAboveLayer0ToAnUnwrittenBlock) {
   write({1}, make_write(0, take_version(), 'n'), false);
   fence_writers();
   request_fence_repair();
+  simulation.run_for(1s);  // The revert first probes the 1,024 segments of layer 0.
   EXPECT_EQ(read_block(1, 0), "inherited");
 }
 
