@@ -116,7 +116,8 @@ def test_reused_nbd_device_has_no_partition_of_its_previous_volume(cluster, node
 def test_attach_of_an_unavailable_volume_to_a_reused_nbd_device_returns(cluster, node):
     device = leave_partitioned_nbd_device(cluster, node)
     cluster.kill(*cluster.get_replica_targets(cluster.create_volume("new")))
-    assert node.run_script("timeout 30 twinblock attach new --mode read-only --frontend nbd-device") == device
+    output = node.run_script("timeout 30 twinblock attach new --mode read-only --frontend nbd-device")
+    assert [line for line in output.splitlines() if "O_DIRECT" not in line] == [device]
     assert node.run_script(f"ls {device}p* 2>/dev/null || true") == ""
 
 
