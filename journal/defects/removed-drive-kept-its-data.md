@@ -11,3 +11,5 @@
 **Cost.** A removal writes and reads the whole drive, unless it has `--keep-data`.
 
 **Test.** `tests/cluster/operations/test_drive_erasure.py`, `ErasureTest` and `DriveErasureTest`.
+
+**Remnants.** A tester of this fix, which is a model, found that `drive erase` left the partial last sector of a file, and foreign bytes in the slots of the lease. It now clears both.

@@ -1,10 +1,14 @@
 // `drive erase`: overwrites drives that no target has open.
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <unistd.h>
 
+#include "base/file_descriptor.h"
 #include "base/files.h"
 #include "base/quoted_text.h"
 #include "platform/uring/admin_environment.h"
 #include "store/erasure.h"
+#include "store/medium_nonce.h"
 #include "tools/cli/drive_aliases.h"
 #include "tools/cli/drive_guards.h"
 #include "tools/cli/maintenance.h"
@@ -60,6 +64,34 @@ Task<> show_erasure_progress(ProgressBar& progress, const ErasureMarker& marker,
   co_return;
 }
 
+// erase_content() keeps the slots of the lease, into which another program may have written since.
+Task<Status> clear_nonce_slots(Drive& drive) {
+  Buffer zeros(kBlockSize);
+  std::ranges::fill(zeros, std::byte{});
+  for (uint8_t index = to_integer(NonceSlot::kTarget); index < kErasureHeaderBytes / kBlockSize; ++index) {
+    const NonceSlot slot{index};
+    const Result<LabeledNonce> content = co_await read_labeled_nonce(drive, slot);
+    auto write = content.is_ok() && content->nonce != 0
+                     ? write_nonce(drive, slot, content->nonce, content->label)
+                     : drive.write_durably(uint64_t{index} * kBlockSize, zeros);
+    TWINBLOCK_CO_RETURN_IF_ERROR(co_await write);
+  }
+  co_return Status();
+}
+
+// A Drive ends at the last whole sector of a file.
+Status clear_partial_sector(const Drive& drive) {
+  std::error_code error;
+  const uint64_t file_bytes = std::filesystem::file_size(drive.get_path(), error);
+  if (error || file_bytes <= drive.get_size_bytes()) return {};
+  const std::string zeros(std::min<uint64_t>(file_bytes - drive.get_size_bytes(), kBlockSize), '\0');
+  const FileDescriptor file(open(drive.get_path().c_str(), O_WRONLY | O_DSYNC | O_CLOEXEC));
+  const auto offset_bytes = static_cast<off_t>(drive.get_size_bytes());
+  if (file.is_valid() && pwrite(file.get(), zeros.data(), zeros.size(), offset_bytes) == std::ssize(zeros))
+    return {};
+  return make_system_error(errno, "cannot erase the end of " + drive.get_path());
+}
+
 Status erase_path(const TargetConfig& config, const std::string& path, const EraseOptions& options,
                   const GlobalOptions& global) {
   const auto environment = create_admin_environment();
@@ -91,7 +123,10 @@ Status erase_path(const TargetConfig& config, const std::string& path, const Era
       run_task(**environment, erase_content(**environment, drive, marker, [&](uint64_t /*size_bytes*/) {
         return show_erasure_progress(progress, marker, drive.get_size_bytes());
       }));
-  if (status.is_ok()) return {};
+  if (status.is_ok()) {
+    TWINBLOCK_RETURN_IF_ERROR(run_task(**environment, clear_nonce_slots(drive)));
+    return clear_partial_sector(drive);
+  }
   return make_error(status.get_code(), "data may remain on {} from offset {} on: {}", path,
                     marker.erased_bytes, status);
 }

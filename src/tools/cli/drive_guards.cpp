@@ -42,6 +42,8 @@ Status check_no_last_copy(UringEnvironment& environment, Drive& medium,
   if (has_outage(*status) || status->targets().empty())
     return {ErrorCode::kBusy, "the cluster is unavailable"};
   const std::string& target_name = config.cluster.credential.identity.name;
+  if (status->volume_count() == 0 && config.cluster.credential.identity.role != Role::kTarget)
+    return {ErrorCode::kBusy, "the manager knows no volume, so it may have lost its metadata"};
   if (status->volume_count() == 0 &&
       std::ranges::count(status->targets(), target_name, &pb::TargetStatus::id) == 0) {
     return make_error(ErrorCode::kBusy,

@@ -274,6 +274,16 @@ def test_erase_command_has_the_guards_of_a_forced_format(start_cluster):
     assert is_erased(path)
 
 
+def test_repeated_erase_command_clears_data_beside_the_lease(filled_cluster):
+    cluster, path = filled_cluster, drain_drive(filled_cluster)
+    cluster.run("drive", "remove", TARGET, path)
+    with open(path, "r+b") as drive:
+        for offset_bytes in range(8192 + 1024, HEADER_BYTES, 4096):
+            os.pwrite(drive.fileno(), b"secret", offset_bytes)
+    cluster.run("drive", "erase", path)
+    assert b"secret" not in read_content(path) and b"(released)" in read_content(path)
+
+
 def test_erase_command_needs_an_administrator(filled_cluster):
     cluster, path = filled_cluster, drain_drive(filled_cluster)
     cluster.run("drive", "remove", TARGET, path, keep_data=True)
@@ -283,7 +293,7 @@ def test_erase_command_needs_an_administrator(filled_cluster):
     assert has_volume_data(path)
 
 
-@pytest.mark.parametrize("size_bytes", [40 * MIB + 512, 4 * 10**12])
+@pytest.mark.parametrize("size_bytes", [40 * MIB + 512, 40 * MIB + 100, 4 * 10**12])
 def test_erase_command_clears_foreign_data_at_any_offset(filled_cluster, size_bytes):
     offsets = [8192, HEADER_BYTES, 33 * MIB - 3, size_bytes - 6]
     with create_sparse_file(filled_cluster.work_directory, size_bytes) as path, open(path, "r+b") as file:
