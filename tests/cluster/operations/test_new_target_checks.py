@@ -2,6 +2,7 @@
 
 import json
 
+from harness.known_issue import expect_defect, known_issue
 from maintenance_support import get_config_path, start_targets, wait_for_target_state
 from operations_support import ApiClient, assert_refused, edit_config
 
@@ -52,3 +53,18 @@ def test_target_test_refuses_an_unknown_or_stopped_target(cluster):
     assert_refused(cluster.run("target", "test", "target-9", check=False), "does not exist")
     cluster.run("target", "stop", "target-1")
     assert_refused(cluster.run("target", "test", "target-1", check=False), "is down")
+
+
+@known_issue("start_drained also drains the replacement of the last drive of a target that has served")
+def test_start_drained_has_no_effect_on_a_later_replacement(start_cluster):
+    cluster = start_with_drained_target(start_cluster)
+    cluster.run("target", "resume", "target-4")
+    cluster.create_volume("data")
+    paths = [cluster.get_drive_path("target-4", number) for number in (1, 2, 3)]
+    for path in paths[:2]:
+        cluster.run("drive", "drain", "target-4", path)
+    cluster.run("drive", "replace", "target-4", paths[0], paths[2], size="1G")
+    drives = cluster.get_target_status("target-4")["drives"]
+    (state,) = [drive["state"] for drive in drives if drive["path"] == str(paths[2])]
+    with expect_defect():
+        assert state == "up"
