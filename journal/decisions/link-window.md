@@ -89,7 +89,7 @@ What failed:
 - **A base that rises only at the minimum window.** It gained little, and a base from a polling loop could then hold the window down for 30 s once the loops sleep.
 - **Longer rounds.** With 8 replies, the queue of 16 real senders reached 3 to 4 MiB, because it was no longer empty within the base's period.
 - **A tolerance of 10 to 20% of the base** in place of the jitter. It did not save the jittery link, and senders with a wrong base kept it.
-- **Limiting an attachment's IO from a backlog of 1 s on.** That mechanism serves the newest IO first, so a backlog of 5 s, which fits in the timeout, had errors. It now starts at 70% of the timeout.
+- **Limiting an attachment's IO from a backlog of 1 s on.** That mechanism serves the newest IO first, so a backlog of 5 s, which fits in the timeout, had errors. A start at 70% of the timeout still failed a sixth of the requests of an 8.5 s backlog. It now starts at 90%.
 - **Slices of 32 KiB that each took a sixteenth of the chunk window** would have cut an attachment's data in flight to a quarter. That window now counts bytes.
 
 ## The fence

@@ -59,7 +59,7 @@ class CongestionWindow {
       : environment_(environment),
         busy_time_(busy_time),
         max_latency_(std::min<Duration>(1s, io_timeout / 4)),
-        max_link_wait_(io_timeout / 10 * 7) {}
+        max_link_wait_(io_timeout / 10 * 9) {}
 
   // Call while the link's window holds back transfers. `age` is that of the oldest bulk IO.
   void record_link_wait(Duration age, TimePoint now) {
