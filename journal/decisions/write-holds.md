@@ -65,8 +65,12 @@ an earlier write. And a resent write (F5) may take effect once for the snapshot 
 
 ## What the simulator found
 
-Its first seeds found no wrong snapshot. Without its rule, `s7_hold`, `s7_drain`, `s7_await_all_nodes`, `s7_await_fences`, `s7_attach_waits`, `s8_release_window`,
-`s9_first_release` and `s9_validate` each fail within 20 seeds.
+No seed had a wrong snapshot. On the merged code, 3,318 seeds with the fault `snapshot` among others passed, 414 of them with `--queues`, and so did 921 with the default
+faults. Not every seed selects that fault. Without its rule, each of `s7_hold`, `s7_drain`, `s7_await_all_nodes`, `s7_await_fences`, `s7_attach_waits`, `s8_release_window`,
+`s9_fence`, `s9_first_release` and `s9_validate` fails within 42 seeds.
+
+Earlier runs corrected the new check twice. It read a snapshot during an epoch change, and now repeats that. It also expected readable blocks after the operator's
+`accept_total_loss`, and now accepts a lost block, but no wrong one, in those runs.
 
 ## Wrong guesses
 
