@@ -13,7 +13,7 @@ enum class AttachmentId : uint64_t {};
 enum class GroupId : uint32_t {};
 enum class Epoch : uint32_t {};
 enum class Token : uint64_t {};
-enum class LockId : uint64_t {};  // Unique and increasing within one attachment and process.
+enum class LockId : uint64_t {};       // Unique and increasing within one attachment and process.
 enum class LayerNumber : uint32_t {};  // S1. Zero is the first layer of a volume.
 
 template <typename Enum>

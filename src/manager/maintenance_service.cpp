@@ -430,7 +430,10 @@ pb::AdminReply MaintenanceService::start_rebalance() {
     reply.set_message(fmt::format("moving about {} replicas", count_pending_moves()));
   } else {
     const std::string obstacle = mover_.find_rebalance_obstacle();
-    reply.set_message(obstacle.empty() ? "the drives are balanced" : obstacle);
+    const char* result = state_.incomplete_groups.empty()
+                             ? "the drives are balanced"
+                             : "no replica can move before the rebuild has ended";
+    reply.set_message(obstacle.empty() ? result : obstacle);
     reply.mutable_rebalance_plan()->set_obstacle(obstacle);
   }
   return reply;

@@ -88,7 +88,7 @@ class Fabric {
   std::map<std::string, Binding> bindings_;
   uint32_t next_port_ = 30000;
   std::multiset<std::pair<size_t, size_t>> blocked_links_;
-  std::map<size_t, LinkImpairment> impairments_;  // By process index.
+  std::map<size_t, LinkImpairment> impairments_;                 // By process index.
   std::map<std::pair<size_t, bool>, Duration> link_idle_times_;  // By process index and is_sending.
   std::vector<std::shared_ptr<Pipe>> blocked_pipes_;
   std::vector<std::weak_ptr<Pipe>> pipes_;

@@ -220,6 +220,11 @@ std::string RebalancePlanner::find_obstacle() const {
 std::string RebalancePlanner::find_full_drives() const {
   DriveList drives;
   for (const auto& [key, drive] : state_.placeable_drives) {
+    // Such a group cannot move yet, which shows nothing about the room on other drives.
+    const auto is_incomplete = [&](const auto& entry) {
+      return state_.incomplete_groups.contains(entry.first);
+    };
+    if (std::ranges::any_of(drive->groups, is_incomplete)) continue;
     if (drive->report.is_file_system_full() || (drive->provisioned_bytes > drive->stored->capacity_bytes() &&
                                                 get_projected_fraction(*drive) >= kFullFraction))
       drives.push_back(drive);

@@ -54,7 +54,7 @@ class VolumeReconciler {
   void finish_repairs(Volume& volume, size_t group_index);
   void delegate_repairs();
   void reset_group_fence(GroupFence& fence);
-  Task<Status> wait_for_version(std::shared_ptr<Volume> volume, uint64_t Volume::*field, uint64_t version,
+  Task<Status> wait_for_version(std::shared_ptr<Volume> volume, uint64_t Volume::* field, uint64_t version,
                                 TimePoint deadline);
 
   ClusterState& state_;

@@ -34,8 +34,8 @@ DriveRemoval::DriveRemoval(AdminSession& session, MaintenanceOptions options,
 }
 
 Status DriveRemoval::request_erasure(RemovedDrive& drive) {
-  Status status = change_target(
-      session_, {.target_name = options_.target_name, .drive = drive.status.uuid()}, pb::TARGET_ACTION_ERASE);
+  Status status = change_target(session_, {.target_name = options_.target_name, .drive = drive.status.uuid()},
+                                pb::TARGET_ACTION_ERASE);
   if (status.is_ok()) {
     drive.status.mutable_erasure();
     return {};

@@ -11,7 +11,7 @@ from frontend_support import connect_nbd, run_program
 from harness.known_issue import expect_defect, known_issue
 from harness.machine import TWINBLOCK, wait_until
 from harness.media import erase_cluster
-from harness.releases import FEATURE_LEVELS, all_releases
+from harness.releases import FEATURE_LEVELS, parametrize_releases
 from recovery_support import (
     BLOCK_SIZE,
     MIB,
@@ -115,7 +115,8 @@ def send_write_to_mirror_first(cluster):
     assert results - {0} == {errno.ENOSPC}
 
 
-@all_releases
+# Release 1.3.0 reserves space first, so it stores no refused write on the mirror.
+@parametrize_releases(["1.0.0", "7ba0b0d", "1.1.0", "1.2.0"])
 def test_full_target_rejoins_after_an_upgrade(stopped_cluster, exit_stack, request, release_directory):
     cluster = stopped_cluster
     cluster.binary_path = release_directory / "twinblock"
