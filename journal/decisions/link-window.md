@@ -31,6 +31,9 @@ the loops sleep at 500 writes/s. The cells are what bulk IO adds to that, in KiB
 | B11 writes, 4x8; 8x4 | 2,256 (2,192 to 2,455); 2,624 (2,584 to 2,749) | **2,137** (2,092 to 2,164); 2,586 (2,440 to 3,087) |
 | B11 reads, 4x8; 8x4 | 4,643 (4,276 to 5,033); 6,317 (6,218 to 6,473) | 4,150 (3,658 to 4,625); 6,777 (5,756 to 6,854) |
 
+The 16 senders at 1 Gbit/s failed because their windows took a new base after four halvings, with most of their bytes still in the queue. A window now shrinks to an eighth in each
+further round, and takes a new base only at 64 KiB or less. In the model, that took 16 senders at 600 Mbit/s from 9,127 KiB to 73.
+
 The first row is no gain of the window: 1.3.0 was faster on the link of 5 Gbit/s than there, for a reason that is not traced.
 
 In 1.3.0 nearly all of the added time is the link's queue: 4 MiB of chunks for a daemon's writes, and 2 MiB for its reads. What remains at 5 Gbit/s:
@@ -69,7 +72,7 @@ So a node that has small IO of its own does not use it for its own loop.
 
 ## Tuning
 
-A discrete-event model (`experiments/link-window-model`) drove the real scheduler with FIFO links. Cells are the link's utilization and the p99 of its queue in KiB.
+A throwaway discrete-event model drove the real scheduler with FIFO links. Cells are the link's utilization and the p99 of its queue in KiB.
 
 | Step | Case | Before | After |
 |---|---|---|---|
@@ -91,6 +94,9 @@ What failed:
 - **A tolerance of 10 to 20% of the base** in place of the jitter. It did not save the jittery link, and senders with a wrong base kept it.
 - **Limiting an attachment's IO from a backlog of 1 s on.** That mechanism serves the newest IO first, so a backlog of 5 s, which fits in the timeout, had errors. A start at 70% of the timeout still failed a sixth of the requests of an 8.5 s backlog. It now starts at 90%.
 - **Slices of 32 KiB that each took a sixteenth of the chunk window** would have cut an attachment's data in flight to a quarter. That window now counts bytes.
+
+**A contended host costs throughput.** With sleeping loops on 8 shared cores, 25 volumes used 40 to 85% of a link of 1 Gbit/s from run to run, and part of their
+backlog then timed out. A target delay of 160 or 300 µs changed nothing in one run each, so the cause is not shown. The likely one is that waits for a core look like a queue.
 
 ## The fence
 

@@ -21,7 +21,12 @@ comes after the IO timeout, so it still gets 750 ms. The price: if a cut also dr
 The connections to the managers are still replaced after 750 ms, because a node is fenced after 8 s of silence. For 8 s after such a return, and for 3 s after its own
 suspicion, the manager does not fence a node for an old lock.
 
-MEASUREMENTS
+`scripts/test-scale --nodes 40 --targets 16 --volumes 400 --faults cut`, one run each on 8 busy cores:
+
+| | Recovery | Errors; fences | New connections, with the two trials of each node |
+|---|---|---|---|
+| 1.3.0 | 2.1 s | 0; 0 | 594 |
+| Now | 2.2 s | 0; 0 | 91 |
 
 ## Connections to a new or returning target
 
