@@ -109,6 +109,8 @@ def test_every_operation_matches_the_openapi_document(cluster):
         call_operation("post", "/v1/targets/{name}/" + action, "target-1", {})
         assert call_operation("get", "/v1/status")["targets"][0]["state"] in expected_states
     call_operation("post", "/v1/targets/{name}/remove", "target-2", {}, expected_status=409)
+    call_operation("post", "/v1/targets/{name}/erase", "target-2", {}, expected_status=409)
+    call_operation("post", "/v1/record-erasure", body={"target_name": "target-2", "path": "/dev/old"})
     call_operation("get", "/v1/rebalance-plan")
     call_operation("post", "/v1/rebalance", body={})
     call_operation("post", "/v1/cancel-rebalance", body={})
