@@ -21,7 +21,7 @@ and the lock owner returns those that it lacks. Usually there are none, and the 
 with the ranges, and the comparison repeats every 30 s, so that an overwrite or a resend ends the problem. `volume salvage --restore-late-writes` lets it rejoin without hiding
 those versions, and the ordinary repair spreads them. `--discard-late-writes` deletes it.
 
-Unlike a diverged replica, it blocks no attach, fence or drain, and repairs unreadable blocks. Only an erasure and the last-copy check of `drive format` refuse its drive. The list is in the group's record and not in the assignment, so an absent drive is
+Unlike a diverged replica, it blocks no attach, fence or drain, and repairs unreadable blocks. Only a removal, an erasure and the last-copy check of `drive format` refuse its drive. The list is in the group's record and not in the assignment, so an absent drive is
 not awaited by a salvage. The comparison ignores fences, which also covers a write that the merge has skipped because of one.
 
 | Rejected | Why |
@@ -34,10 +34,13 @@ not awaited by a salvage. The comparison ignores fences, which also covers a wri
 **What remains.** Reads return the old data until the restore; that is [the boundary](restored-members-ignored-a-late-former-replica.md). The only copy is still dropped in these cases:
 
 - Before the decision, the group has an unreadable block, or lacks a copy and has no other drive for it. The replica then rejoins, and the manager logs that.
-- A metadata recovery forgets the list, and so does the removal of the drive.
+- A metadata recovery forgets the list. So does the removal of a drive that this leader has never compared, which the status does not list either.
 - The replica is no resend source any more, because a node of a release before 1.3.0 has answered the manager while it still had the write.
 
 **Cost.** After the loss of a target and a power loss, a write that was never acknowledged can keep one replica's space, and a warning, until it is overwritten or discarded. Over 4,096
 unsettled ranges are not compared, and count as late writes of every volume of the group. A restore changes blocks in place, so snapshots will need a rule for it.
+
+**What failed.** A tester, which is a model, stopped the holder of late writes. The status then dropped the problem, and a removal, an erasure behind zeroed superblocks and a
+new leader's restore all ignored them. `tests/cluster/operations/test_late_writes.py` has those cases.
 
 **Tests.** `LateWriteTest.OnlyCopyOfTheWriteIsNotDeleted` was the expected failure. The other tests of that fixture cover the restore, the discard, an overwrite, a rebuild and a repair.

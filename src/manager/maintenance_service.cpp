@@ -8,6 +8,7 @@
 #include "base/quoted_text.h"
 #include "base/simulation_hooks.h"
 #include "base/size.h"
+#include "manager/groups/late_writes.h"
 #include "manager/groups/needed_drives.h"
 #include "manager/groups/omitted_data.h"
 #include "manager/groups/replica_trust.h"
@@ -390,8 +391,13 @@ void MaintenanceService::resume_drives(const DriveList& drives) {
 Result<std::string> MaintenanceService::remove_drives(const pb::ChangeTarget& request,
                                                       const DriveList& drives) {
   Target& target = state_.targets.at(request.target_name());
-  for (const Drive* drive : drives)
+  for (const Drive* drive : drives) {
     TWINBLOCK_RETURN_IF_ERROR(check_removal(*drive, request.is_assumed_lost()));
+    if (request.is_assumed_lost() || !has_known_late_writes(state_, *drive)) continue;
+    return make_error(ErrorCode::kBusy,
+                      "drive {} has late writes; follow `twinblock cluster status`, or pass --assume-lost",
+                      quote_text(drive->stored->path()));
+  }
   const bool is_whole_target = request.drive().empty();
   if (is_whole_target ? !target.shards.empty() : std::ranges::any_of(drives, &Drive::shard)) {
     return make_error(ErrorCode::kBusy, "target {} is running and would register again; {}",

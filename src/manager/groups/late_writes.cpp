@@ -83,6 +83,13 @@ std::set<VolumeId> list_late_volumes(const Group& group, const pb::LateSource& s
   return volume_ids;
 }
 
+bool has_known_late_writes(const ClusterState& state, const Drive& drive) {
+  return std::ranges::any_of(state.groups, [&](const auto& entry) {
+    const pb::LateSource* source = find_late_source(entry.second, drive);
+    return source != nullptr && !list_late_volumes(entry.second, *source).empty();
+  });
+}
+
 void update_late_sources(ClusterState& state, Group& group, const pb::GroupRecord& next) {
   if (state.get_feature_level() >= FeatureLevel::kLevel5 && starts_without_witness(group, next)) {
     for (const std::string& uuid : group.stored->resend_sources.drive_uuids()) {

@@ -18,6 +18,9 @@ bool is_restoring_late_writes(const Group& group, const Drive& drive);
 // The volumes of the late writes that the last comparison has found, without the discarded ones.
 std::set<VolumeId> list_late_volumes(const Group& group, const pb::LateSource& source);
 
+// Whether this leader has found any on `drive`, which may be absent.
+bool has_known_late_writes(const ClusterState& state, const Drive& drive);
+
 // Call before `next` becomes active, and before update_resend_sources().
 void update_late_sources(ClusterState& state, Group& group, const pb::GroupRecord& next);
 // For a replica that a planned record names.

@@ -30,11 +30,11 @@ void add_late_writes(const ClusterState& state, ProblemList& problems) {
   LostRangeList ranges;
   for (const auto& [group_id, group] : state.groups) {
     for (const pb::LateSource& source : group.stored->late_sources) {
-      const ReplicaAssignment* assignment = group.find_assignment(source.drive_uuid());
-      if (assignment == nullptr) continue;
+      const auto drive = state.drives.find(source.drive_uuid());
+      if (drive == state.drives.end()) continue;
       for (const VolumeId id : list_late_volumes(group, source)) {
         volumes[id] = group.volumes.at(id);
-        target_names.insert(assignment->drive->target->get_name());
+        target_names.insert(drive->second.target->get_name());
       }
       add_late_ranges(group, source, ranges);
     }

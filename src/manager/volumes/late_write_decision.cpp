@@ -49,6 +49,20 @@ Status check_late_write_restore(ClusterState& state, const LateSourceEntry& entr
   return {};
 }
 
+// A new leader knows the late writes of a drive only once that is up.
+Status check_late_sources_compared(ClusterState& state, const Volume& volume) {
+  for (const Group* group : volume.groups) {
+    for (const pb::LateSource& source : group->stored->late_sources) {
+      if (group->late_writes.contains(source.drive_uuid()) || !source.restored_volume_ids().empty() ||
+          state.find_drive(source.drive_uuid()) == nullptr)
+        continue;
+      return make_error(ErrorCode::kBusy, "drive {} may have late writes; start its target, or remove it",
+                        source.drive_uuid());
+    }
+  }
+  return {};
+}
+
 Result<std::string> discard_late_writes(ClusterState& state, const Volume& volume) {
   const std::vector<LateSourceEntry> entries = list_late_sources(volume);
   for (const auto& [group, index] : entries) {
@@ -93,6 +107,8 @@ Task<Result<std::string>> decide_late_writes(ClusterState& state, std::shared_pt
     co_return Status(ErrorCode::kInvalidArgument,
                      "--restore-late-writes and --discard-late-writes each exclude all other options");
   }
+  if (request.restore_late_writes())
+    TWINBLOCK_CO_RETURN_IF_ERROR(check_late_sources_compared(state, *volume));
   if (list_late_sources(*volume).empty())
     co_return fmt::format("volume {} has no known late writes", volume->get_name());
   if (request.discard_late_writes()) co_return discard_late_writes(state, *volume);

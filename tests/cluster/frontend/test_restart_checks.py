@@ -45,6 +45,7 @@ def test_restart_is_refused_if_the_next_process_would_exit(cluster, cause):
     run_program("ip", "address", "add", "192.0.2.1/32", "dev", "lo")
     command = ["unshare", "--uts", TWINBLOCK, "serve", cluster.create_volume("volume"), "--nbd", socket_path]
     command += ["--nvme-tcp", "192.0.2.1:4420", "--state-directory", state_directory]
+    command += ["--reference-clock", "none"]
     server = cluster.spawn("serve", [*command, "--cluster", cluster.directory / "client.toml"])
     output = wait_until(lambda: server.assert_running() or server.stdout_path.read_text(), "the endpoints")
     handle = connect_nbd(output.splitlines()[0])

@@ -3,7 +3,6 @@
 import nbd
 
 from frontend_support import connect_nbd
-from harness.known_issue import expect_defect, known_issue
 from harness.machine import wait_until
 from maintenance_support import (
     get_config_path,
@@ -81,22 +80,18 @@ def test_restore_keeps_later_writes_and_discards_through_a_rename_a_resize_and_a
     cluster.verify_volume("renamed")
 
 
-@known_issue("the status omits late writes while their target is down")
 def test_status_lists_the_late_writes_of_a_stopped_target(start_cluster):
     cluster, _ = start_with_stopped_holder(start_cluster)
-    with expect_defect():
-        assert "late_writes" in list_problem_causes(cluster)
+    assert "late_writes" in list_problem_causes(cluster)
 
 
-@known_issue("a new leader does not know the late writes of a target that is down")
 def test_restore_is_refused_while_the_target_is_down(start_cluster):
     cluster, _ = start_with_stopped_holder(start_cluster)
     cluster.kill("manager-1")
     cluster.start(only="manager-1")
     cluster.wait_until_healthy()
     result = cluster.run("volume", "salvage", "data", restore_late_writes=True, check=False)
-    with expect_defect():
-        assert result.returncode != 0, result.stdout
+    assert result.returncode != 0, result.stdout
 
 
 def erase_drive(cluster, target_id):
@@ -110,20 +105,16 @@ def test_erase_command_keeps_the_only_copy_of_late_writes(start_cluster):
     assert count_late_blocks(cluster, holder_id) >= len(LATE_OFFSETS)
 
 
-@known_issue("the last-copy check finds late writes only by the UUID in the superblock")
 def test_erase_command_keeps_late_writes_behind_unreadable_superblocks(start_cluster):
     cluster, holder_id = start_with_stopped_holder(start_cluster)
     with open(cluster.get_drive_path(holder_id), "r+b") as drive:
         drive.write(bytes(2 * BLOCK_SIZE))
     erase_drive(cluster, holder_id)
-    with expect_defect():
-        assert count_late_blocks(cluster, holder_id) >= len(LATE_OFFSETS)
+    assert count_late_blocks(cluster, holder_id) >= len(LATE_OFFSETS)
 
 
-@known_issue("a removal ignores late writes")
 def test_removal_waits_for_the_decision_on_late_writes(start_cluster):
     cluster, holder_id = start_with_stopped_holder(start_cluster)
     result = cluster.run("target", "remove", holder_id, check=False)
     assert count_late_blocks(cluster, holder_id) >= len(LATE_OFFSETS)
-    with expect_defect():
-        assert result.returncode != 0, result.stdout
+    assert result.returncode != 0, result.stdout
