@@ -36,7 +36,11 @@ def start_daemon(cluster: LocalCluster, node_name: str = "node") -> Iterator[Cal
             "nvme_tcp": [program, export["nvme_address"], *nvme_names],
         }
 
-    serve = [cluster.binary, *f"serve --node {node_name} --nvme-tcp 0 --state-directory".split(), str(state_directory)]
+    serve = [
+        cluster.binary,
+        *f"serve --node {node_name} --nvme-tcp 0 --state-directory".split(),
+        str(state_directory),
+    ]
     with start_process(serve, cluster.environment) as server:
         wait_for_path(state_directory / "control.sock", server)
         yield export_volume

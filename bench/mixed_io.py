@@ -56,7 +56,8 @@ def measure_case(
             run_small_load(0.2)
         if any(load.returncode != 0 for load in loads):
             raise RuntimeError(f"{commands} exited with status {[load.returncode for load in loads]}")
-        return report | {"bulk_mib_per_s": sum(json.loads(load.communicate()[0])["iops"] for load in loads)}
+        bulk_rate = sum(json.loads(load.communicate()[0])["iops"] for load in loads)
+    return report | {"bulk_mib_per_s": bulk_rate}
 
 
 def time_own_library_io(cluster: LocalCluster, seconds: float) -> Json:
@@ -92,7 +93,9 @@ def measure_interference_on_medium(
         cluster = stack.enter_context(start_allocated_cluster(settings, f"{CLUSTER_FLAGS} {medium_flags}"))
         export_volume = stack.enter_context(start_daemon(cluster))
         small_commands, own_commands = export_volume("small"), export_volume("own")
-        other_commands = [stack.enter_context(start_daemon(cluster, name))(name)["nbd"] for name in OTHER_NODES]
+        other_commands = [
+            stack.enter_context(start_daemon(cluster, name))(name)["nbd"] for name in OTHER_NODES
+        ]
         small_loads: dict[str, Callable[[float], Json]] = {
             protocol: partial(run_frontend_load, command) for protocol, command in small_commands.items()
         }
@@ -100,7 +103,8 @@ def measure_interference_on_medium(
             nodes = {"other": other_commands}
             if interface in own_commands:
                 nodes["own"] = [own_commands[interface]]
-            cases: dict[str, list[list[str]]] = {"alone": []} | {
+            cases: dict[str, list[list[str]]] = {"alone": []}
+            cases |= {
                 f"{node}_{operation}": [[*command, "--read-percent", str(percent)] for command in commands]
                 for node, commands in nodes.items()
                 for operation, percent in READ_PERCENTS.items()
@@ -112,7 +116,9 @@ def measure_interference_on_medium(
                     figures |= select_figures(report, f"{interface}.{case}", names)
         for name in ("small", "own", *OTHER_NODES):
             cluster.run(f"volume verify {name}")
-        return figures | (time_own_library_io(cluster, settings.seconds) if is_selected("library.own") else {})
+        if is_selected("library.own"):
+            figures |= time_own_library_io(cluster, settings.seconds)
+    return figures
 
 
 def measure_interference(settings: Settings) -> Json:

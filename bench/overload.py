@@ -132,7 +132,9 @@ def measure_hot_spots_on_medium(settings: Settings, medium_flags: str) -> Json:
 
     seconds = settings.seconds + len(HOT_LOADS) * (settings.seconds + HOT_SETUP_SECONDS)
     with start_allocated_cluster(settings, f"{CLUSTER_FLAGS} {medium_flags}") as cluster:
-        light = cluster.run_bench(f"{LIGHT_FLEET} --warmup 1 --seconds {seconds} --interval 0.5", run_hot_loads)
+        light = cluster.run_bench(
+            f"{LIGHT_FLEET} --warmup 1 --seconds {seconds} --interval 0.5", run_hot_loads
+        )
     figures = {f"{label}.hot_iops": report["iops"] for label, report in hot_reports.items()}
     for label, report in ({"alone": light} | hot_reports).items():
         start_time = report["start_unix_seconds"]

@@ -80,6 +80,18 @@ reservations took about 7% of one profile, and is now a hash table. That change 
 - **That virtual time can follow any bulk flow.** The bulk class has a minimum share, so it gave credit to flows that saturated the latency class. A unit test found it.
 - **That any small request should shorten the rounds.** A lone node at depth 64 then shortened its own: B3 fell from 699k to 584k. A recently demoted flow no longer counts.
 - **That a count of iterations bounds the wait of a round.** Iterations with other work can be long, so the wait is also bounded by 320 µs.
+- **That a flow demoted for its volume is heavy.** A small writer beside a bulk reader of the same volume then stopped shortening the rounds. `SocketBacklogTest` found it.
+
+## What stands in the way
+
+[The manual](../../docs/reference/performance.md#overload-and-mixed-io) has the alternating runs, of `fe5e2564`, which precedes the last fix above. [Where the time goes](../checks/time-under-overload.md) has the limits.
+In those runs B3 unstriped had 566k (463k to 624k) against 499k (493k to 515k) at depth 15, and 614k (507k to 699k) against 589k (538k to 589k) at depth 64, for 1 s each. B4 was not run.
+
+- **B29.** The light nodes alone have a p99 of 190 to 490 µs, and a write waits for a round on each of two shards. Rounds of 16 and 32 KiB both gave 541 µs, so something else sets the rest. The
+  slices of a checkpoint that is behind are a candidate, not traced. The hot volume keeps 60% of its rate, probably because its tokens and writes now come in rounds of a few requests.
+- **B17 on modelled NVMe.** A write needs three iterations there, and each can wait for a round.
+- **B30** ran only in single runs of earlier versions, for 5 to 7 s instead of 60, mostly on disturbed hosts. Goodput at 184,000 offered was 54k to 75k, against 87k at 90,000 offered on tmpfs: 0.62 to 0.85. The stall drained in
+  1.6 to 5.0 s, never with a timeout. Its first 0.5 s are mostly lost: the stall changes the epoch, the queued writes are refused and sent again, and the profile shows TLS handshakes.
 
 ## Not done
 

@@ -101,10 +101,11 @@ void ShardScheduler::enqueue_flow(Flow& flow) {
   virtual_time_ += new_idle_time * StepScheduler::kBytesPerMicrosecond / 1us;
   flow.start_time_ = std::max(flow.start_time_, virtual_time_);
   const size_t volume_flow_count = ++volume_flow_counts_[flow.volume_id_];
-  const bool is_heavy = flow.start_time_ > virtual_time_ + kBurstBytes ||
-                        (volume_flow_count > kMaxLatencyFlowsPerVolume && flow.volume_id_ != VolumeId{});
+  const bool is_heavy = flow.start_time_ > virtual_time_ + kBurstBytes;
+  const bool is_in_wave = volume_flow_count > kMaxLatencyFlowsPerVolume && flow.volume_id_ != VolumeId{};
   flow.heavy_step_count_ = is_heavy ? kHeavyStepCount : std::max(flow.heavy_step_count_ - 1, 0);
-  const IoClass io_class = is_heavy || flow.has_bulk_requests_ ? IoClass::kBulk : IoClass::kLatency;
+  const IoClass io_class =
+      is_heavy || is_in_wave || flow.has_bulk_requests_ ? IoClass::kBulk : IoClass::kLatency;
   flow.queued_class_ = io_class;
   flow.queued_volume_id_ = flow.volume_id_;
   ++flow_counts_[to_integer(io_class)];
