@@ -10,18 +10,18 @@ Each was seen on real processes. The tests of late writes are in `tests/cluster/
 | Find | State |
 |---|---|
 | `drive erase` destroyed the only copy of a late write without `--skip-last-copy-check`. | Fixed by b25eb87e, whose author had found it too. |
-| It still does if the superblocks read as zeros, because the check needs the drive's UUID. | Known issue |
-| While the target with the late writes is down, the status omits `late_writes` and advises `target remove`, which succeeds. | Known issue |
-| In that state, after a restart of the manager, `--restore-late-writes` succeeds with "no known late writes". | Known issue |
+| It still did if the superblocks read as zeros, because the check needed the drive's UUID. | Fixed by 6fb4c63c, if the current leader has found the late writes. Otherwise a known issue. |
+| While the target with the late writes was down, the status omitted `late_writes` and advised `target remove`, which succeeded. | The same |
+| In that state, after a restart of the manager, `--restore-late-writes` succeeded with "no known late writes". | Fixed by 6fb4c63c |
 | `drive erase` reported success and left the partial last sector of a file, and data that had been written between offsets 8,192 and 24,575 after an earlier erasure. | Fixed by 09f99794 |
 | `start_drained` drained the new drive of a `drive replace` on a target that had served, if all its drives were drained. | Known issue |
-| In a virtual machine without a PTP clock, `serve --nvme-tcp localhost:4420` is refused as a remote address. | Open, with no test. `127.0.0.1` works. |
+| In a virtual machine without a PTP clock, `serve --nvme-tcp localhost:4420` was refused as a remote address. | Fixed by 6fb4c63c; not tried again |
 
 Only argued, from the code:
 
 - With the `--config` of one cluster, `drive erase` asks no manager about a drive of another, even if `--cluster` selects that one. `drive format --force` does the same.
 - A resumed export skips the check of the reference clock, also if the new command line gives it a remote NVMe address for the first time.
-- A restore of late writes checks for writers only at its start. If their drive goes down then, the restore resumes at its return, and the status shows nothing meanwhile.
+- A restore of late writes checks for writers only at its start. If their drive goes down then, the restore resumes at its return.
 
 ## Tried without a find
 

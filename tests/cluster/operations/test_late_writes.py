@@ -5,6 +5,7 @@ import nbd
 from frontend_support import connect_nbd
 from harness.machine import wait_until
 from maintenance_support import (
+    VOLUME_BYTES,
     get_config_path,
     list_replicas,
     start_targets,
@@ -20,6 +21,10 @@ LATE_OFFSETS = (0, MIB, 2 * MIB)
 
 def count_late_blocks(cluster, target_id):
     return cluster.get_drive_path(target_id).read_bytes().count(b"late:")
+
+
+def get_used_bytes(cluster, target_id):
+    return cluster.get_target_status(target_id)["drives"][0]["used_bytes"]
 
 
 def list_problem_causes(cluster):
@@ -38,11 +43,15 @@ def start_with_late_writes(start_cluster):
     for buffer, offset_bytes in zip(buffers, LATE_OFFSETS):
         handle.aio_pwrite(buffer, offset_bytes)
     wait_until(lambda: count_late_blocks(cluster, holder_id) >= len(LATE_OFFSETS), "the writes")
+    server.pause()
+    # The blocks are in the file before their commit, which a later heartbeat follows.
+    wait_until(lambda: get_used_bytes(cluster, holder_id) >= VOLUME_BYTES + 3 * BLOCK_SIZE, "the commit")
     server.kill()
     cluster.kill(holder_id)
-    cluster.network.heal()
     cluster.wait_until_removed(holder_id, "data")
     wait_until(lambda: len(list_replicas(cluster, "in_sync")) == 2, "the rebuild")
+    # In the earlier epoch, the mirror would accept the retransmissions of the killed writer's socket.
+    cluster.network.heal()
     cluster.wait_until_healthy()
     member_ids = cluster.get_replica_targets("data")
     cluster.kill(*member_ids)
