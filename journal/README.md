@@ -7,6 +7,8 @@ Why Twinblock is as it is. Unlike the manual, an entry describes the code of its
 One file for each design decision, with its options, figures and failed attempts.
 
 - [16 KiB pages are not promised to be atomic](decisions/atomic-pages.md)
+- [The backup stream has chained checksums](decisions/backup-stream.md)
+- [Balanced pairing](decisions/balanced-pairing.md)
 - [Block locks under contention](decisions/block-locks.md)
 - [Per-block versions in place of locks and dirty bits](decisions/block-versions.md)
 - [Which wrong answers no implementation can avoid](decisions/boundaries.md)
@@ -16,12 +18,14 @@ One file for each design decision, with its options, figures and failed attempts
 - [Clones of a whole target, and what a metadata loss forgot](decisions/cloned-targets.md)
 - [Administrative commands without io_uring](decisions/commands-without-io-uring.md)
 - [The cost of a change in the control plane](decisions/control-plane-cost.md)
+- [No eviction for a copy](decisions/copies-and-evictions.md)
 - [Paced checkpoints and deferred extents](decisions/deferred-extents.md)
 - [Latency at the deployment's shape](decisions/deployment-latency.md)
 - [The tail of B4, and the last bottleneck of B3](decisions/deployment-tail.md)
 - [Data goes straight to a free slot](decisions/direct-slots.md)
 - [Drives that returned after a forced recovery and a salvage replaced newer writes](decisions/diverged-groups.md)
 - [Cancelling IO on a hung drive](decisions/drive-cancellation.md)
+- [The target erases a drained drive before its removal](decisions/drive-erasure.md)
 - [A drive's lease does not expire](decisions/drive-leases.md)
 - [Replacing a drive in a running target](decisions/drive-reload.md)
 - [Background work of a target](decisions/drive-scheduler.md)
@@ -45,18 +49,22 @@ One file for each design decision, with its options, figures and failed attempts
 - [IO timeouts beyond 10 s](decisions/io-timeout.md)
 - [Large reads](decisions/large-reads.md)
 - [The order of large requests](decisions/large-request-order.md)
+- [A layer is a range of segment indexes](decisions/layers.md)
 - [Manager state and leader failover](decisions/leader-failover.md)
 - [Digests come from the map's leaves](decisions/leaf-digests.md)
 - [Extending the library's API](decisions/library-api.md)
 - [Fork and exit in the library](decisions/library-lifetime.md)
 - [The library on patterns other than the main job](decisions/library-patterns.md)
 - [Several queues for one attachment](decisions/library-queues.md)
+- [The link's window](decisions/link-window.md)
+- [A simulation of skewed load](decisions/load-simulation.md)
 - [Revoking the block lock of a stopped node](decisions/lock-revocation.md)
 - [Limits that a cluster reaches with time](decisions/long-running-clusters.md)
 - [Blocks that no replica can prove current](decisions/lost-blocks.md)
 - [Restoring lost blocks from the page of any mirror](decisions/lost-pages.md)
 - [Proved ancestry, and an explicit bootstrap](decisions/metadata-ancestry.md)
 - [Keeping old metadata from leading](decisions/metadata-quorum.md)
+- [The share of new hardware](decisions/new-hardware.md)
 - [Nodes that recover without an administrator](decisions/node-recovery.md)
 - [A small commit can take one round trip](decisions/one-round-trip.md)
 - [Local processes, remote restarts and the HTTP API](decisions/operations-interfaces.md)
@@ -80,7 +88,9 @@ One file for each design decision, with its options, figures and failed attempts
 - [Safe defaults, and checks that can fail](decisions/safe-defaults.md)
 - [Running the full deployment](decisions/scale-test.md)
 - [A log of self-describing sectors, with ordered commits](decisions/sector-log.md)
+- [The shard's scheduler](decisions/shard-scheduler.md)
 - [Shared writes: token round, seal or one round trip](decisions/shared-writes.md)
+- [Short cuts of the network, and new targets](decisions/short-cuts.md)
 - [Logs, DNS and peers that do not read](decisions/side-channels.md)
 - [The front ends in the simulator](decisions/simulated-front-ends.md)
 - [Checking the recovery invariants in the simulator](decisions/simulated-invariants.md)
@@ -102,9 +112,11 @@ One file for each design decision, with its options, figures and failed attempts
 - [Replica trust as one pure function](decisions/trust-decision.md)
 - [Rename and undelete](decisions/undelete.md)
 - [Lost commits, old metadata and other undetectable faults](decisions/undetectable-faults.md)
+- [Unity batches, and the schedule of CI on 8 cores](decisions/unity-batches.md)
 - [Version lists and received versions in drive format 3](decisions/version-lists.md)
 - [Volumes and resizes that only one history has](decisions/volumes-of-one-history.md)
 - [Waiting and batching](decisions/waiting-and-batching.md)
+- [Pausing all writers for a snapshot](decisions/write-holds.md)
 - [Where a write spends its time](decisions/write-path-profile.md)
 
 ## Defects
@@ -162,6 +174,7 @@ One file for each defect, or for a component with its earlier defects: symptom, 
 - [A defective sector for lease requests made a rebooted target refuse its drive](defects/defective-lease-sector-refused-a-drive.md)
 - [A detach after a rename aborted the daemon](defects/detach-after-a-rename-aborted-the-daemon.md)
 - [A detach deadlocked behind a request of the caller's own queue](defects/detach-behind-queue.md)
+- [A device without a hardware id was encrypted, although `drive unlock` cannot tell it from a copy](defects/device-without-an-id-was-encrypted.md)
 - [A displaced replica was deleted although it had a block that was found damaged afterwards](defects/displaced-replica-deleted-before-later-damage.md)
 - [A displaced replica was deleted if one damaged block replaced another](defects/displaced-replica-missed-an-exchanged-block.md)
 - [A drain was refused in a mostly empty pool with one target in a second rack](defects/drain-refused-beside-a-small-rack.md)
@@ -222,7 +235,7 @@ One file for each defect, or for a component with its earlier defects: symptom, 
 - [With hundreds of large requests pending, none completed](defects/large-request-backlog.md)
 - [A list of volumes above 64 MiB was resent until the timeout](defects/large-volume-list-was-resent-for-ever.md)
 - [An encrypted drive that appeared late never opened](defects/late-encrypted-drive-never-opened.md)
-- [A late former replica is deleted with the only copy of a write (open)](defects/late-former-replica-was-deleted-with-the-only-copy.md)
+- [A late former replica was deleted with the only copy of a write](defects/late-former-replica-was-deleted-with-the-only-copy.md)
 - [A late HTTP retry reverted a later change](defects/late-http-retry-reverted-a-later-change.md)
 - [A late Keep Alive renewed a controller after a pause of the machine](defects/late-keep-alive-renewed-after-a-hidden-pause.md)
 - [libcryptsetup broke the JSON output](defects/libcryptsetup-broke-json-output.md)
@@ -233,6 +246,7 @@ One file for each defect, or for a component with its earlier defects: symptom, 
 - [A move within a target removed the only data of omitted blocks](defects/local-move-removed-only-data.md)
 - [A local `cluster restart` ended the etcd quorum beside a learner](defects/local-restart-ended-the-etcd-quorum-beside-a-learner.md)
 - [A write under a block lock waits for space until its healthy node is fenced](defects/locked-write-waits-for-space-until-its-node-is-fenced.md)
+- [An old NBD client reached a new export after the loss of the daemon's state and the metadata](defects/lost-state-and-metadata-let-an-old-client-write.md)
 - [After the loss of a daemon's files, an old NBD client reached the new export](defects/lost-state-directory-let-an-old-client-write.md)
 - [A lower copy count deleted the only intact copy of some blocks](defects/lower-copy-count-deleted-only-copy.md)
 - [A lower copy count could drop the only preserved version of a lost block](defects/lower-copy-count-dropped-preserved-versions.md)
@@ -254,6 +268,7 @@ One file for each defect, or for a component with its earlier defects: symptom, 
 - [Replicas that had moved within their targets looked rolled back](defects/moved-replicas-looked-rolled-back.md)
 - [A target that had moved to another machine ended remote NVMe controllers](defects/moved-target-ended-nvme-controllers.md)
 - [`nbd-client -nonetlink` counted as nbdkit after the upgrade from 1.1.0](defects/nbd-client-without-netlink-counted-as-nbdkit.md)
+- [A crash during an `nbd-device` resize stalled the other devices on a later kernel](defects/nbd-resize-assumed-that-later-kernels-are-safe.md)
 - [The new clock of a restarted target hid a pause, or was taken for one](defects/new-clock-of-a-target-hid-or-faked-a-pause.md)
 - [A new request failed early while a manager was late after a planned restart](defects/new-request-failed-early-while-a-manager-was-late.md)
 - [A new NBD request inherited the wait of a write that a planned restart had held](defects/new-request-inherited-the-wait-of-a-held-write.md)
@@ -277,6 +292,7 @@ One file for each defect, or for a component with its earlier defects: symptom, 
 - [The package's removal took the devices from under mounted file systems](defects/package-removal-took-devices-from-mounted-file-systems.md)
 - [A revocation by name missed a credential that was issued after a short write](defects/partial-line-of-issued-credentials.md)
 - [A remote NVMe host could not take over a reserved exclusive volume](defects/pause-check-needed-write-access.md)
+- [A pause of the daemon's machine together with the targets was hidden](defects/pause-with-the-targets-was-hidden.md)
 - [After a planned restart, later replies confirmed an unread one](defects/planned-restart-confirmed-an-unread-reply.md)
 - [A planned restart forgot the writes that a relay may forward late](defects/planned-restart-forgot-overtaken-writes.md)
 - [A planned stop ended the majority beside two dead targets](defects/planned-stop-ended-the-majority-beside-dead-targets.md)
@@ -320,6 +336,7 @@ One file for each defect, or for a component with its earlier defects: symptom, 
 - [`drive remove` misses the entry of a renamed drive that has failed (open)](defects/removal-missed-the-entry-of-a-renamed-failed-drive.md)
 - [The removal of a hung encrypted drive blocked](defects/removal-of-a-hung-encrypted-drive-blocked.md)
 - [`drive remove` unlisted a serving drive that had taken the removed one's name](defects/removal-unlisted-a-drive-that-had-taken-the-name.md)
+- [A drained and removed drive kept users' data](defects/removed-drive-kept-its-data.md)
 - [A renamed drive could not be removed](defects/renamed-drive-could-not-be-removed.md)
 - [A reordered resend from a deep queue behind a relay replaced newer data](defects/reordered-resend-from-a-deep-queue-replaced-newer-data.md)
 - [The repair of lost marks made unwritten blocks unacceptable](defects/repaired-marks-lost-unwritten-blocks.md)
@@ -332,7 +349,7 @@ One file for each defect, or for a component with its earlier defects: symptom, 
 - [A resend from a deep queue, or beside an open connection, replaced newer data](defects/resend-from-a-deep-queue-replaced-newer-data.md)
 - [A resend from behind a relay that had buffered over 512 replies replaced newer data](defects/resend-from-behind-a-buffering-relay-replaced-newer-data.md)
 - [A resend behind a half-open relay missed its unparsed original](defects/resend-missed-an-unparsed-original.md)
-- [A resend replaced a sector that a late reader had seen (open)](defects/resend-replaced-a-sector-that-a-late-reader-had-seen.md)
+- [A resend replaced a sector that a late reader had seen](defects/resend-replaced-a-sector-that-a-late-reader-had-seen.md)
 - [Resends to an unavailable group blocked those to other groups (open)](defects/resends-to-an-unavailable-group-blocked-other-resends.md)
 - [A resize during an attach never reached the device](defects/resize-during-an-attach-missed-the-device.md)
 - [A restart copied a target's groups to the drive of its first shard](defects/restart-copied-groups-to-another-shard.md)
@@ -366,6 +383,7 @@ One file for each defect, or for a component with its earlier defects: symptom, 
 - [Steady sector writes of one block never succeeded again after an outage](defects/sector-writes-timed-out-after-outage.md)
 - [A slow, serial device is reported as hung](defects/serial-device-was-reported-as-hung.md)
 - [A server aborted at the thread limit](defects/server-aborted-at-the-thread-limit.md)
+- [Buffered IO on a shared device returned old data, and the manual did not say so](defects/shared-device-returned-cached-data.md)
 - [A cut of the nodes for about a second evicted a healthy target](defects/short-cut-of-nodes-evicted-target.md)
 - [A queue's last slow request was omitted, and later had a wrong age](defects/slow-request-of-idle-queue.md)
 - [Slow requests followed a name, not its volume](defects/slow-requests-follow-the-name.md)
@@ -397,6 +415,7 @@ One file for each defect, or for a component with its earlier defects: symptom, 
 - [Two exports shared one file of write records](defects/two-exports-shared-one-file-of-write-records.md)
 - [Two failures of resends had only a simulator seed](defects/two-simulator-seeds-had-no-directed-test.md)
 - [An unavailable group filled the congestion window](defects/unavailable-group-filled-the-congestion-window.md)
+- [A format without `--force` erased a last copy](defects/unforced-format-erased-a-last-copy.md)
 - [`drive unlock` opened a copy of an encrypted drive](defects/unlock-opened-a-copy-of-an-encrypted-drive.md)
 - [`drive unlock` opened a copy while the original was absent or hung](defects/unlock-opened-a-copy-while-the-original-was-absent.md)
 - [A missing drive that no group needed blocked a metadata recovery](defects/unneeded-missing-drive-blocked-a-recovery.md)
@@ -438,6 +457,7 @@ Reviews, simulator searches and measurements, with what they found.
 - [The manual, followed by a new reader](checks/manual-by-a-new-reader.md)
 - [Check of the metadata, resend and lease rules](checks/metadata-and-resends.md)
 - [Recovery rules on real processes](checks/recovery-rules-on-real-processes.md)
+- [Long runs of release 1.0.0](checks/release-1.0.0-long-runs.md)
 - [Independent check of release 1.2.0](checks/release-1.2.0.md)
 - [Long checks of release 1.3.0](checks/release-1.3.0.md)
 - [How release 1.0.0 was measured](checks/release-measurements.md)
@@ -447,7 +467,9 @@ Reviews, simulator searches and measurements, with what they found.
 - [Review of changed fault tests](checks/review-of-changed-fault-tests.md)
 - [Review of the checks that were made strict](checks/review-of-strict-checks.md)
 - [Review of the test and CI changes for 8 cores](checks/review-of-the-changes-for-8-cores.md)
+- [Erasure, late writes and the daemon's guards beside older features](checks/safety-of-1.4.0.md)
 - [The shipped settings in the simulator, and checks that had been weakened](checks/shipped-settings-and-strict-checks.md)
 - [Suspected losses on full and damaged drives](checks/suspected-losses-of-the-store.md)
 - [Suspected losses and wrong answers](checks/suspected-losses.md)
+- [Where the time goes under overload and skew](checks/time-under-overload.md)
 - [Where the time goes at full size](checks/where-the-time-goes.md)

@@ -347,3 +347,11 @@ Neither seed shows wrong data, and neither is traced. Each search stopped at its
 |---|---|---|
 | 320000036445 | healing | A salvage waits because a drive is full. That resembles the known issue of salvages without space. |
 | 321000015137D | healing | The manager waits for restarted voters, beside a drive that is down. |
+
+## The scheduler, the link window and the cuts
+
+At f920a713, 1 of 24,049 new seeds failed.
+
+| Seed | Check | Cause | State |
+|---|---|---|---|
+| 100700009600 | healing | Mistake of the simulator. The final fault `reverted_write` filled a file system at 78.34 s, and the last snapshot was rightly refused at 78.50 s, because a drive was 90% full. `may_lack_space()` knows only the fault `full_drive`. | not fixed |
