@@ -26,6 +26,7 @@ RunOptions get_search_options(const std::string& mark) {
       {"l9_write_stored", {.allowed_faults = {"counter_load"}}},
       {"manager_automatic_salvage", {.allowed_faults = {"eviction_and_failure"}}},
       {"manager_command_joined", {.allowed_faults = {"fence", "manager_pause", "target_pause"}}},
+      {"manager_copy_pause", {.allowed_faults = {"paused_copy"}}},
       {"manager_map_repair", {.allowed_faults = {"transient_map_rot"}, .destroys_data = true}},
       {"manager_unrecovered_volume", {.destroys_data = true}},
       {"refused_write_disproved", {.allowed_faults = {"half_write_rejoin"}, .destroys_data = true}},
