@@ -1,4 +1,5 @@
 // S2: each kind of IO on a volume with closed layers, also after a rebuild or a repair.
+#include "protocol/group_record.h"
 #include "unit/layers/layer_fixture.h"
 
 namespace twinblock {
