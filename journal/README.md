@@ -468,6 +468,7 @@ Reviews, simulator searches and measurements, with what they found.
 - [Review of the checks that were made strict](checks/review-of-strict-checks.md)
 - [Review of the test and CI changes for 8 cores](checks/review-of-the-changes-for-8-cores.md)
 - [Erasure, late writes and the daemon's guards beside older features](checks/safety-of-1.4.0.md)
+- [The scheduler and the link's window under faults](checks/data-path-of-1.4.0.md)
 - [The shipped settings in the simulator, and checks that had been weakened](checks/shipped-settings-and-strict-checks.md)
 - [Suspected losses on full and damaged drives](checks/suspected-losses-of-the-store.md)
 - [Suspected losses and wrong answers](checks/suspected-losses.md)
