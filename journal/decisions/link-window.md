@@ -32,7 +32,9 @@ the loops sleep at 500 writes/s. The cells are what bulk IO adds to that, in KiB
 | B11 reads, 4x8; 8x4 | 4,643 (4,276 to 5,033); 6,317 (6,218 to 6,473) | 4,150 (3,658 to 4,625); 6,777 (5,756 to 6,854) |
 
 The 16 senders at 1 Gbit/s failed because their windows took a new base after four halvings, with most of their bytes still in the queue. A window now shrinks to an eighth in each
-further round, and takes a new base only at 64 KiB or less. In the model, that took 16 senders at 600 Mbit/s from 9,127 KiB to 73.
+further round, and takes a new base only at 64 KiB or less. In the model, that took 16 senders at 600 Mbit/s from 9,127 KiB to 73. **The real case still misses:** three runs on a VM
+added 3,130 to 6,464 KiB at 1 Gbit/s, and 90, 370 and 12,740 at 5, with 64 to 95% useful. An earlier version, with once the jitter and no new bases, had 692 and 769 KiB at 1 Gbit/s,
+but collapsed on a jittery link in the model. The scenario measures from 1 s after the senders' start, so it may show slow convergence; that is not traced.
 
 The first row is no gain of the window: 1.3.0 was faster on the link of 5 Gbit/s than there, for a reason that is not traced.
 
@@ -97,6 +99,10 @@ What failed:
 
 **A contended host costs throughput.** With sleeping loops on 8 shared cores, 25 volumes used 40 to 85% of a link of 1 Gbit/s from run to run, and part of their
 backlog then timed out. A target delay of 160 or 300 µs changed nothing in one run each, so the cause is not shown. The likely one is that waits for a core look like a queue.
+
+**Mixed IO on one loop is slower.** `history record` on 12 volumes with `--max-request-blocks 256 --queue-depth 8`, on an unlimited link and an idle VM, three alternating runs:
+7,245 IO/s (6,830 to 7,813) against 10,921 (9,376 to 11,248) for a node of 1.3.0, and a p99 of 172 ms against 69. A model that tested the release found it. Letting a saturated node with
+small IO ignore its own loop's delay gave 7,624, so that rule is not the cause. The slices of 32 KiB and their steps probably are; IO threads should repay them.
 
 ## The fence
 

@@ -28,10 +28,28 @@ suspicion, the manager does not fence a node for an old lock.
 | 1.3.0 | 2.1 s | 0; 0 | 594 |
 | Now | 2.2 s | 0; 0 | 91 |
 
+At full size on a 32-core VM, three cuts in one run of `scripts/test-scale --faults cut cut cut`, with 1 to 5% steal. The figures of 1.3.0 above are from earlier runs, not alternating ones.
+
+| Recovery, s | Errors | Fences | New connections |
+|---|---|---|---|
+| 3.6; 3.5; 4.5 | **1; 0; 1** | 0 | 2,745; 5,253; 5,503 |
+
+The history was linearizable and the copies identical. Both errors were on shared volumes, and are not traced. A likely cause is L9: the cut revokes the locks of running holders, and
+an update that had reached one replica then has an unknown outcome. That run also missed the stall limit at rest, with 2.16 s against 2.
+
 ## Connections to a new or returning target
 
 An epoch that named a shard for the first time made all nodes handshake with it at once, and its writes waited about 2 s. The leader now announces the shard, and an epoch that
 only adds a replica waits until fewer than 8 nodes are still dialing. A failover cannot wait, so nodes stay connected to shards without replicas.
+
+`bench/run B9-join`, three alternating runs on a 32-core VM; longest stall in ms, against a goal of 50:
+
+| | 1.3.0 | Now |
+|---|---|---|
+| A new target | 950 (838 to 1,061) | 35 (30 to 45) |
+| A returning one | 1,364 (1,343 to 1,445) | **139** (123 to 143) |
+
+The rest of the second row is not traced.
 
 - Connecting every node to every shard was rejected: a command that attaches one volume would dial 800.
 - The first version lost its moves. While the epoch waited, the group looked complete, and the reconciler deleted the destination as a former replica.
