@@ -100,9 +100,13 @@ void ShardScheduler::enqueue_flow(Flow& flow) {
   // Any flow could have used that time.
   virtual_time_ += new_idle_time * StepScheduler::kBytesPerMicrosecond / 1us;
   flow.start_time_ = std::max(flow.start_time_, virtual_time_);
-  const size_t volume_flow_count = ++volume_flow_counts_[flow.volume_id_];
+  VolumeFlowCounts& volume_counts = volume_flow_counts_[flow.volume_id_];
+  flow.is_queued_with_small_requests_ = !flow.has_bulk_requests_;
+  ++volume_counts.total_count;
+  volume_counts.small_request_count += flow.is_queued_with_small_requests_ ? 1 : 0;
   const bool is_heavy = flow.start_time_ > virtual_time_ + kBurstBytes;
-  const bool is_in_wave = volume_flow_count > kMaxLatencyFlowsPerVolume && flow.volume_id_ != VolumeId{};
+  const bool is_in_wave =
+      volume_counts.small_request_count > kMaxLatencyFlowsPerVolume && flow.volume_id_ != VolumeId{};
   flow.heavy_step_count_ = is_heavy ? kHeavyStepCount : std::max(flow.heavy_step_count_ - 1, 0);
   const IoClass io_class =
       is_heavy || is_in_wave || flow.has_bulk_requests_ ? IoClass::kBulk : IoClass::kLatency;
@@ -118,7 +122,8 @@ void ShardScheduler::dequeue_flow(Flow& flow) {
   flow.unlink();
   --flow_counts_[to_integer(flow.queued_class_)];
   const auto entry = volume_flow_counts_.find(flow.queued_volume_id_);
-  if (--entry->second == 0) volume_flow_counts_.erase(entry);
+  entry->second.small_request_count -= flow.is_queued_with_small_requests_ ? 1 : 0;
+  if (--entry->second.total_count == 0) volume_flow_counts_.erase(entry);
 }
 
 void ShardScheduler::schedule_steps() {
@@ -194,7 +199,7 @@ void ShardScheduler::charge_flow(Flow& flow, size_t cost_bytes) {
   const auto entry = volume_flow_counts_.find(flow.volume_id_);
   const bool has_other_flows = entry != volume_flow_counts_.end();
   flow.start_time_ += get_virtual_duration(
-      cost_bytes, {.volume_flow_count = (has_other_flows ? entry->second : 0) + 1,
+      cost_bytes, {.volume_flow_count = (has_other_flows ? entry->second.total_count : 0) + 1,
                    .volume_count = volume_flow_counts_.size() + (has_other_flows ? 0 : 1),
                    .flow_count = flow_counts_[0] + flow_counts_[1] + 1});
   if (is_queued) enqueue_flow(flow);

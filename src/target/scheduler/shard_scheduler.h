@@ -56,6 +56,7 @@ class ShardScheduler {
     uint64_t start_time_ = 0;  // Virtual, of the next step.
     VolumeId volume_id_{};
     VolumeId queued_volume_id_{};
+    bool is_queued_with_small_requests_ = false;
     size_t backlog_progress_bytes_ = 0;
     uint32_t lane_index_ = kDrivelessLane;
     uint32_t last_drive_lane_index_ = kDrivelessLane;
@@ -79,6 +80,11 @@ class ShardScheduler {
 
  private:
   using FlowQueue = boost::intrusive::multiset<Flow, boost::intrusive::constant_time_size<false>>;
+
+  struct VolumeFlowCounts {
+    size_t total_count = 0;
+    size_t small_request_count = 0;  // Of the flows whose last request was small.
+  };
 
   // The flows that depend on the same drives.
   struct Lane {
@@ -110,8 +116,9 @@ class ShardScheduler {
   StepScheduler& steps_;
   std::function<void()> on_backlog_ = [] {};
   std::deque<Lane> lanes_;
-  std::array<size_t, 2> flow_counts_{};                             // Of the queued flows, by IoClass.
-  boost::unordered_flat_map<VolumeId, size_t> volume_flow_counts_;  // Of the queued flows. Has no zero.
+  std::array<size_t, 2> flow_counts_{};  // Of the queued flows, by IoClass.
+  // Of the queued flows. Has no entry without one.
+  boost::unordered_flat_map<VolumeId, VolumeFlowCounts> volume_flow_counts_;
   uint64_t virtual_time_ = 0;
   Duration idle_time_;  // Of the environment, at the last update of virtual_time_.
   size_t running_cost_bytes_ = 0;
