@@ -173,7 +173,9 @@ class ServedAttachment:
             command += ["--nvme-tcp", f"127.0.0.1:{self.port}", "--nvme-host-nqn", HOST_NQN]
         else:
             command += ["--nbd", self.socket_path]
-        self.process = subprocess.Popen(command)
+        self.output_path = f"{self.directory.name}/endpoints"
+        with open(self.output_path, "w") as output:
+            self.process = subprocess.Popen(command, stdout=output)
         self.pid = self.process.pid
         while self.process.poll() is None:
             with contextlib.suppress(OSError):
@@ -183,9 +185,17 @@ class ServedAttachment:
         self.detach()
         raise AttachError(f"serve exited with status {self.process.returncode}")
 
+    def read_export_name(self):
+        """After a metadata recovery, the printed name differs from that of the volume."""
+        with open(self.output_path) as output:
+            match = re.search(r"^nbd\+unix:///([^?]+)\?", output.read(), re.MULTILINE)
+        if not match:
+            raise ConnectionError("serve has printed no URI yet")
+        return match[1]
+
     def connect_to_server(self):
         if not self.is_nvme:
-            return NbdQueue(self.socket_path, self.volume_name)
+            return NbdQueue(self.socket_path, self.read_export_name())
         discovery = NvmeQueue(self.port, DISCOVERY_NQN, 0, 0xFFFF)
         _, log_page = discovery.execute_command(2, (1023 << 16 | 0x70, 0, 0), read_size=4096, namespace_id=0)
         match = re.search(rb"nqn[^\0]+twinblock:[^\0]+", log_page)
@@ -202,7 +212,7 @@ class ServedAttachment:
         if self.is_nvme:
             queue = self.queues[0].connect_io_queue(len(self.queues))
         else:
-            queue = NbdQueue(self.socket_path, self.volume_name)
+            queue = NbdQueue(self.socket_path, self.read_export_name())
         self.queues.append(queue)
         return queue
 
