@@ -31,6 +31,12 @@ function(twinblock_add_proto target stem)
   target_sources(${target} PRIVATE ${generated_files})
 endfunction()
 
+# A sanitized test takes up to 20 times as long, and may run at a low priority.
+set(unit_test_timeout_seconds 600)
+if(TWINBLOCK_SANITIZERS)
+  set(unit_test_timeout_seconds 3000)
+endif()
+
 # Defines the GoogleTest program <name>_test from the .cpp files below the current directory, and adds it to the
 # target "unit_tests".
 add_custom_target(unit_tests)
@@ -42,7 +48,7 @@ function(twinblock_add_test name)
   target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock GTest::gtest_main)
   gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
-                       PROPERTIES TIMEOUT 600 LABELS ${name}_test)
+                       PROPERTIES TIMEOUT ${unit_test_timeout_seconds} LABELS ${name}_test)
   add_dependencies(unit_tests ${name}_test)
 endfunction()
 
