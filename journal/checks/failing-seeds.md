@@ -355,3 +355,11 @@ At f920a713, 1 of 24,049 new seeds failed.
 | Seed | Check | Cause | State |
 |---|---|---|---|
 | 100700009600 | healing | Mistake of the simulator. The final fault `reverted_write` filled a file system at 78.34 s, and the last snapshot was rightly refused at 78.50 s, because a drive was 90% full. `may_lack_space()` knows only the fault `full_drive`. | not fixed |
+
+At 62e9893f, 3 of 20,000 further seeds failed. None shows wrong data.
+
+| Seed | Check | Cause | State |
+|---|---|---|---|
+| 100900010801 | healing | As 100700009600: a file system was filled 0.3 s before the refusal. | not fixed |
+| 100900012723 | healing | The same refusal. Its trace was not read back to the fault. | not fixed |
+| 100900012420 | healing | The manager waits for restarted voters, and the oracle does not accept that wait. One target lost power and a drive, a drive of another was cloned to the third, and all restarted. It resembles 321000015137D. | not traced further |

@@ -109,3 +109,9 @@ small IO ignore its own loop's delay gave 7,624, so that rule is not the cause. 
 The window removes the cause. F2 also gained two exceptions for a running node, each bounded in time: its report of a long link delay, and its return from an outage
 ([short-cuts.md](short-cuts.md)). Revoking the lock instead was rejected, because a revocation can fail the update of a running holder. No safety property depends on
 when a fence starts, so `model/` is unchanged. The counterexample is `FullLinkFenceTest`, and the simulator's fault is `full_link`.
+
+## A small writer beside bulk writers of its volume
+
+`SixteenSendersShareTheLinkOfOneTarget` failed with 218 KiB once the shard's scheduler had changed. That scheduler demoted any flow that found two others of its volume
+waiting, so 16 bulk writers demoted the one small writer. It now counts only flows with small requests. Six seeds then gave 135 to 166 KiB, including the failed one. The old
+code had passed seven of eight, so the margin is small, and the gain on real links is not measured.
