@@ -6,12 +6,12 @@ import time
 from pathlib import Path
 
 from local_cluster import (
-    MEDIA,
     Json,
     LocalCluster,
     Settings,
     freeze_process,
     limit_cores,
+    measure_on_each_medium,
     select_figures,
     start_allocated_cluster,
 )
@@ -123,26 +123,23 @@ def measure_stripe_widths(settings: Settings) -> Json:
     return figures
 
 
-def measure_deployment(settings: Settings) -> Json:
-    """B4 at full size: 1,200 nodes write 100,000 blocks/s to two targets, on tmpfs and modelled NVMe."""
-    media = {"tmpfs": ""} if settings.is_quick else MEDIA
+def measure_deployment_on_medium(settings: Settings, medium_flags: str) -> Json:
     # Reclaim begins after about 10 s.
     warmup_seconds, seconds = (12, 8) if settings.is_quick else (20, 60)
-    figures: Json = {}
-    for label, medium_flags in media.items():
-        with start_allocated_cluster(settings, f"{FULL_SIZE_CLUSTER} {medium_flags}") as cluster:
-            report = run_counted_bench(cluster, f"{FULL_SIZE_LOAD} --warmup {warmup_seconds}", seconds)
-        derived_figures = {
-            "worst_volume_p99_us": report["worst_volume"]["p99_us"],
-            "worst_second_p99_us": max(interval["p99_us"] for interval in report["intervals"]),
-            "target_cores": max(report["process_cpu_cores"].values()),
-            "fill_percent": round(100 * FULL_SIZE_DATA_GIB / FULL_SIZE_DRIVE_COUNT / FULL_SIZE_DRIVE_GIB),
-        }
-        names = " ".join(
-            ["iops p50_us p99_us p999_us max_us machine_cpu_cores sends_per_write", *derived_figures]
-        )
-        figures |= select_figures(report | derived_figures, label, names)
-    return figures
+    with start_allocated_cluster(settings, f"{FULL_SIZE_CLUSTER} {medium_flags}") as cluster:
+        report = run_counted_bench(cluster, f"{FULL_SIZE_LOAD} --warmup {warmup_seconds}", seconds)
+    names = "iops p50_us p99_us p999_us max_us machine_cpu_cores sends_per_write"
+    return {name: report[name] for name in names.split()} | {
+        "worst_volume_p99_us": report["worst_volume"]["p99_us"],
+        "worst_second_p99_us": max(interval["p99_us"] for interval in report["intervals"]),
+        "target_cores": max(report["process_cpu_cores"].values()),
+        "fill_percent": round(100 * FULL_SIZE_DATA_GIB / FULL_SIZE_DRIVE_COUNT / FULL_SIZE_DRIVE_GIB),
+    }
+
+
+def measure_deployment(settings: Settings) -> Json:
+    """B4 at full size: 1,200 nodes write 100,000 blocks/s to two targets, on tmpfs and modelled NVMe."""
+    return measure_on_each_medium(settings, measure_deployment_on_medium)
 
 
 def measure_failover(settings: Settings) -> Json:
