@@ -446,6 +446,7 @@ Reviews, simulator searches and measurements, with what they found.
 - [Checked exclusions](checks/checked-exclusions.md)
 - [Sixteen contradictions in the manual of 1.2.0](checks/contradictions-of-the-manual.md)
 - [What the fixes after 1.2.0 cost on the IO path](checks/cost-of-the-fixes.md)
+- [The scheduler and the link's window under faults](checks/data-path-of-1.4.0.md)
 - [Independent check of direct slots, lock revocation and unmerged snapshots](checks/direct-slots-and-snapshots.md)
 - [Eight million writes per second on separate machines](checks/eight-million-writes.md)
 - [Review of the checks' exemptions](checks/exemption-review.md)
@@ -468,7 +469,7 @@ Reviews, simulator searches and measurements, with what they found.
 - [Review of the checks that were made strict](checks/review-of-strict-checks.md)
 - [Review of the test and CI changes for 8 cores](checks/review-of-the-changes-for-8-cores.md)
 - [Erasure, late writes and the daemon's guards beside older features](checks/safety-of-1.4.0.md)
-- [The scheduler and the link's window under faults](checks/data-path-of-1.4.0.md)
+- [B4 and B30 with the shard's scheduler](checks/scheduler-under-b4-and-b30.md)
 - [The shipped settings in the simulator, and checks that had been weakened](checks/shipped-settings-and-strict-checks.md)
 - [Suspected losses on full and damaged drives](checks/suspected-losses-of-the-store.md)
 - [Suspected losses and wrong answers](checks/suspected-losses.md)

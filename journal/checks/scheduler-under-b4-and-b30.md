@@ -44,6 +44,17 @@ No stall with a listed drain had a timeout. Goodput counts every successful writ
 ### The failed runs
 
 In each, the load of 60 s ended with a report whose first error was a timeout, which the scenario allows. So the report had wrong blocks, copies that were not identical, or no
-verified bytes. The script printed only the first error, and now prints these fields too. It has not run since.
+verified bytes. The script printed only the first error, and now prints these fields too.
 
-One untested explanation is that a write which timed out reached only one copy: `twinblock bench` compares the copies before the read that would repair them. A wrong read is not excluded.
+Four further runs on a 32-core VM offered 200,000 writes/s from 1,200 nodes to one shard pair on modelled NVMe for 25 s:
+
+| Code | Run | Result |
+|---|---|---|
+| `62e9893f` | Complete | 2.6 million timeouts, no wrong block in the read-back, and **2 blocks whose copies differed** in the comparison. Goodput 37,000. |
+| 1.3.0 | Complete | 2.9 million timeouts, no wrong and no differing block. Goodput 17,000. |
+| `62e9893f` | Killed under load | 8 s later, `volume verify` found no difference in 600 volumes without a fence, nor in 600 after one. |
+| `62e9893f` | Killed as its read-back began | 3 s later, none in 1,200 volumes without a fence. Its own comparison is unknown. |
+
+The likely cause is that `twinblock bench` compares the copies while timed-out writes still wait in a socket of one target. A failed write may take effect until its fence, so that
+would break no promise. **This is not proven:** no differing block was followed until it was equal, and the fields of the four failed runs are unknown. The check was left as it is.
+The next step is to compare again after a detach, and to list the versions of each differing block.
