@@ -32,3 +32,37 @@ IO is no slower. B3 in three alternating runs on 32 cores, in thousand IOPS:
 
 **A wrong guess:** that removing the import of `admin.proto` from `peer_report.proto` frees the whole client. `ControlMessage` contains `AdminRequest`, so
 `client/control` and `client/queues` still include it. `client/io`, `client/mirror` and `client/transport` do not.
+
+## CI
+
+One run at 62e9893f on 8 cores, with all builds nearly finished, took 41 minutes. The machine was busy for 262 CPU minutes. A cold run was not timed. Its builds add
+about 200 CPU minutes, which projects to 66 minutes, against a goal of 55.
+
+| Step | Priority | Elapsed, s | CPU, s | Its cold build, CPU minutes |
+|---|---|---|---|---|
+| `unit` | Normal | 74 | 443 | 31, at an earlier commit |
+| `cluster` | Normal | 985 | 1,797 | 95 for five earlier releases, on a busy machine |
+| `independent` | Normal | 492 | 675 | |
+| `simulation` | Idle | 675 | 2,412 | Not measured |
+| `lint` | Idle | 485 | 1,832 | |
+| `asan`, simulated time | Idle | 762 | 3,452 | 46, with the fuzzers |
+| `model` | Idle | 124 | 869 | |
+| `fuzz` | Idle | 28 | 144 | |
+| `asan`, real time | Alone | 34 | 177 | |
+| `tsan` | Alone | 34 | 107 | 22 |
+| `exclusive`; `scale` | Alone | 38; 131 | 49; 101 | |
+
+The CPU time of a step omits the servers that `cluster up` detaches.
+
+What stands in the way:
+
+- The four releases before 1.3.0 take 69 CPU minutes to build.
+- `StoreCrashProperty` takes 7 minutes under ASan, and ran alone for 5 of them. It should start first.
+
+What failed:
+
+- **`-O0` for the store's tests.** That property test then took over 200 s instead of 58, so they have `-O1`.
+- **All sanitized cluster tests under TSan on 8 cores.** Beside a build, `test_fio_verifies_mixed_sizes_on_several_connections` wrote 5 MB/s, and its requests timed out on two
+  media. TSan reported nothing, and 1.3.0 was not run for comparison. These tests remain outside CI, in `scripts/test --long`.
+- **A merge check for each of seven concurrent branches.** Each changed a widely included header, so each check rebuilt two trees on one core's share. One check of the merged batch replaced them.
+  The check has not been timed alone.
